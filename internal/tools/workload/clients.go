@@ -29,7 +29,7 @@ type client struct {
 // openEventLoop sets r.eventLoop if this shard has many clients. It spares each of their connections a goroutine, whose
 // stack every garbage collection would scan.
 func (r *run) openEventLoop() (err error) {
-	const minClientCount = 1000
+	const minClientCount = 500
 	clientCount := 0
 	for _, group := range r.workload.Clients {
 		clientCount += group.Count

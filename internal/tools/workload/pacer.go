@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,6 +22,12 @@ const (
 	maxBatchLength = 128
 	// joinFraction is the part of the warm-up within which every client sends its first request, if the rate allows it.
 	joinFraction = 0.7
+	// A pacer that is alone on minStandbyProcessorCount or more has standbyCount standbys. Each wakes every standbyInterval, and
+	// acts if a request is standbyDelay late.
+	minStandbyProcessorCount = 4
+	standbyCount             = 2
+	standbyInterval          = 4 * time.Millisecond
+	standbyDelay             = time.Millisecond
 )
 
 // pacer sends requests at the times of a Poisson process, however long earlier ones take.
@@ -27,9 +35,13 @@ type pacer struct {
 	run          *run
 	groups       [][]*client
 	groupChoice  weightedChoice
-	joinedCounts []int // By group.
 	rate         float64
 	workers      workerPool
+	standbyCount int
+
+	mutex        sync.Mutex   // Also guards the chooser.
+	joinedCounts []int        // By group.
+	nextOffset   atomic.Int64 // Of the next request, from the start of the measured load.
 }
 
 // createPacers divides the clients among pacers, so that the requests of one tick meet on few connections.
@@ -53,6 +65,9 @@ func (r *run) createPacers(groups [][]*client) []*pacer {
 	for index := range pacers {
 		p := &pacer{run: r, groups: make([][]*client, len(groups)), joinedCounts: make([]int, len(groups))}
 		p.workers.serve, p.workers.maxCount = r.measureRequest, max(r.workload.MaxOutstanding/len(pacers), 1)
+		if len(pacers) == 1 && runtime.GOMAXPROCS(0) >= minStandbyProcessorCount {
+			p.standbyCount = standbyCount
+		}
 		rates, position := make([]float64, len(groups)), 0
 		for groupIndex, clients := range groups {
 			for _, member := range clients {
@@ -79,20 +94,46 @@ func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 	}
 	defer timer.close()
 	defer p.workers.close()
-	workload, start := p.run.workload, *p.run.loadStart.Load()
-	tick, batchLength := time.Since(start), 0
-	for offset := -p.run.warmup; ; {
-		offset += time.Duration(c.random.ExpFloat64() / (p.rate * p.run.getRateFactor(offset)) * float64(time.Second))
-		if offset >= workload.Duration.Duration {
-			return
+	start := *p.run.loadStart.Load()
+	p.nextOffset.Store(int64(p.drawNextOffset(c, -p.run.warmup)))
+	var standbys sync.WaitGroup
+	defer standbys.Wait()
+	for range p.standbyCount {
+		standbys.Go(func() { p.runStandby(ctx, c) })
+	}
+	for tick := time.Since(start); !p.hasEnded(ctx); {
+		timer.sleep(min(max(time.Duration(p.nextOffset.Load()), tick+cmp.Or(p.run.TickInterval, DefaultTickInterval))-time.Since(start), time.Second))
+		p.mutex.Lock()
+		tick = time.Since(start)
+		p.startDueRequests(c, tick)
+		p.mutex.Unlock()
+	}
+}
+
+// runStandby starts the requests that are overdue. It sleeps in a thread of its own, so it usually still wakes while a
+// hypervisor has suspended the processor of the timer or of the network poller.
+func (p *pacer) runStandby(ctx context.Context, c *chooser) {
+	for start := *p.run.loadStart.Load(); !p.hasEnded(ctx); sleepThread(standbyInterval) {
+		if time.Since(start)-time.Duration(p.nextOffset.Load()) > p.run.TickInterval+standbyDelay && p.mutex.TryLock() {
+			p.startDueRequests(c, time.Since(start))
+			p.mutex.Unlock()
+			runtime.Gosched() // The workers run on this thread, which is known to have a processor.
 		}
-		for offset > tick || batchLength == maxBatchLength {
-			if ctx.Err() != nil {
-				return
-			}
-			timer.sleep(min(max(offset, tick+cmp.Or(p.run.TickInterval, DefaultTickInterval))-time.Since(start), time.Second))
-			tick, batchLength = time.Since(start), 0
-		}
+	}
+}
+
+func (p *pacer) hasEnded(ctx context.Context) bool {
+	return time.Duration(p.nextOffset.Load()) >= p.run.workload.Duration.Duration || ctx.Err() != nil
+}
+
+func (p *pacer) drawNextOffset(c *chooser, offset time.Duration) time.Duration {
+	return offset + time.Duration(c.random.ExpFloat64()/(p.rate*p.run.getRateFactor(offset))*float64(time.Second))
+}
+
+// startDueRequests starts up to maxBatchLength requests whose offsets are at most tick. The caller holds p.mutex.
+func (p *pacer) startDueRequests(c *chooser, tick time.Duration) {
+	workload, start, offset := p.run.workload, *p.run.loadStart.Load(), time.Duration(p.nextOffset.Load())
+	for batchLength := 0; offset <= tick && offset < workload.Duration.Duration && batchLength < maxBatchLength; offset = p.drawNextOffset(c, offset) {
 		call := c.drawRequest(p.drawClient(c, offset), offset)
 		call.intendedAt = start.Add(offset)
 		// A request with little of its timeout left would fail at the cost of one that can succeed.
@@ -102,6 +143,7 @@ func (p *pacer) sendRequests(ctx context.Context, c *chooser) {
 			p.run.recordSample(&call, time.Now(), 0, errNeverSent)
 		}
 	}
+	p.nextOffset.Store(int64(offset))
 }
 
 func (p *pacer) drawClient(c *chooser, offset time.Duration) *client {

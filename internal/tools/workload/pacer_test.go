@@ -2,6 +2,7 @@ package workload
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -61,4 +62,37 @@ func TestOnlyTheRunPhaseNeedsSocketsForItsClients(t *testing.T) {
 	r, _ := createPacedRun(t, 1, `[{ count = 1 }]`)
 	r.workload.Clients[0].Count, r.Phases = 10_000_000, []string{PhasePreload, PhasePlan, PhaseVerify, PhaseInject}
 	require.NoError(t, r.checkDescriptorLimit())
+}
+
+func TestStandbysSendEachRequestOnceWithoutTheTimer(t *testing.T) {
+	r, groups := createPacedRun(t, 2000, `[{ count = 3, share = 1 }]`)
+	r.warmup, r.workload.Duration.Duration, r.workload.Timeout.Duration = 0, 100*time.Millisecond, time.Hour
+	r.loadStart.Store(new(time.Now()))
+	listSendTimes := func(send func(*pacer, *chooser)) (times []time.Time) {
+		var mutex sync.Mutex
+		p := r.createPacers(groups)[0]
+		p.workers.serve = func(call *request) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			times = append(times, call.intendedAt)
+		}
+		send(p, r.newChooser(0))
+		slices.SortFunc(times, time.Time.Compare)
+		return times
+	}
+	actual := listSendTimes(func(p *pacer, c *chooser) {
+		defer p.workers.close()
+		p.nextOffset.Store(int64(p.drawNextOffset(c, 0)))
+		var standbys sync.WaitGroup
+		for range standbyCount {
+			standbys.Go(func() { p.runStandby(t.Context(), c) })
+		}
+		standbys.Wait()
+	})
+	expected := listSendTimes(func(p *pacer, c *chooser) {
+		p.standbyCount = 0
+		p.sendRequests(t.Context(), c)
+	})
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, actual)
 }

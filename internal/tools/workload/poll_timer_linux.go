@@ -38,3 +38,8 @@ func (t *pollTimer) sleep(delay time.Duration) {
 }
 
 func (t *pollTimer) close() { _ = t.file.Close() }
+
+// sleepThread blocks the calling thread for up to delay, without Go's timers and network poller.
+func sleepThread(delay time.Duration) {
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(delay))), nil) // A signal only ends it early.
+}

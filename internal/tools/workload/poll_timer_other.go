@@ -12,3 +12,5 @@ func openPollTimer() (*pollTimer, error) { return new(pollTimer), nil }
 func (*pollTimer) sleep(delay time.Duration) { time.Sleep(max(delay, time.Microsecond)) }
 
 func (*pollTimer) close() {}
+
+func sleepThread(delay time.Duration) { time.Sleep(delay) }
