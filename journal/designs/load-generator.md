@@ -126,3 +126,21 @@ Its profile is flat: 45% system calls, 27% scheduler, 5% allocation. Its send la
 probably met collections or steal, and the table of generators now shows both.
 
 **A wrong setup.** `GOGC=off` and `GOMAXPROCS` in the environment of `bench` also reach the nodes that it starts. They grew to 15 GB each, and that measurement of the peak was void.
+
+## Standby pacers
+**Problem.** On 270 servers, 7 of 30 generators had a send lag p99 above 10 ms, and those with the most had 30 to 35% steal. One timer and one polling thread
+started every request, so a suspension of either's virtual processor delayed them all.
+
+To emulate steal, each thread was pinned to one of four cores, and a real-time process took each core for a mean of 12 ms in every 110 ms. One shard offered
+2,650 operations a second to three local nodes for 10 s, on a busy machine. The variants alternated.
+
+| option | send lag p99, ms | read p99, ms | cores |
+|---|---|---|---|
+| One pacer | 32, 26, 23 | 38, 33, 27 | 0.39 to 0.46 |
+| Two standby threads that wake every 4 ms | 5.0, 4.9, 6.4 | 26, 40, 36 | 0.46 to 0.54 |
+| The same, with the event loop from 500 clients on (chosen) | 6.0, 5.6 | 18, 20 | 0.45 to 0.47 |
+
+The emulation suspends the cores independently. A host that suspends all of a machine's processors at once defeats the standbys.
+
+I first expected fewer threads to help. Without the emulation, and with 120 nodes on the same six cores, `GOMAXPROCS` of 4, 2 and 1 had 11,400, 7,300 and 2,800 context
+switches a second, but a send lag p99 of 2.3, 4.3 and 31 ms (one run each).
