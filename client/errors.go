@@ -34,6 +34,8 @@ var (
 	ErrDiskFull           = errors.New("disk is full")
 	ErrBucketExists       = errors.New("bucket already exists")
 	ErrBucketNotEmpty     = errors.New("bucket is not empty")
+	// ErrQuotaExceeded means that the write does not fit into the quota of its bucket.
+	ErrQuotaExceeded = errors.New("bucket quota exceeded")
 	// ErrBodyExpired means that a transfer outlasted its chunks: a download's object was replaced or deleted and its
 	// space reclaimed, or an upload stalled for minutes. Start the transfer again.
 	ErrBodyExpired = errors.New("body is no longer stored")
@@ -54,6 +56,7 @@ var causesByCode = map[wire.Code]error{
 	wire.CodeAlreadyExists:      ErrBucketExists,
 	wire.CodeNotEmpty:           ErrBucketNotEmpty,
 	wire.CodeMissingChunk:       ErrBodyExpired,
+	wire.CodeQuotaExceeded:      ErrQuotaExceeded,
 	wire.CodeWrongCluster:       ErrWrongCluster,
 }
 

@@ -20,6 +20,7 @@ func newBucketCommand() *cobra.Command {
 		newAdminCommand("delete NAME", "Delete an empty bucket", deleteBucket),
 		newVersioningCommand(),
 		newLifecycleCommand(),
+		newQuotaCommand(),
 		newBucketMoveCommand(),
 		newBucketSplitCommand(),
 		newAdminCommand("abort-move NAME", "Abort the moves and splits of a bucket", abortMove),

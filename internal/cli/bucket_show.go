@@ -31,6 +31,14 @@ func newBucketShowCommand() *cobra.Command {
 
 func printBucket(w io.Writer, bucket *adminapi.Bucket) {
 	fmt.Fprintf(w, "bucket:\t%s\n", bucket.Name)
+	if bucket.IsPublicRead {
+		fmt.Fprintln(w, "public:\tall objects and listings")
+	} else if bucket.HasPolicy {
+		fmt.Fprintln(w, "public:\twhat its S3 policy allows")
+	}
+	if bucket.Quota != (adminapi.Quota{}) {
+		fmt.Fprintf(w, "quota:\t%s\n", describeQuota(bucket.Quota))
+	}
 	if bucket.IsImporting {
 		fmt.Fprintln(w, "import:\tnot ended, so listings may be incomplete")
 	}

@@ -230,7 +230,11 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 	}
 	r.connection.SetResponseMemory(max(responseBytes-unchargedResponseBytes, 0))
 	if onRequest := r.server.options.OnRequest; onRequest != nil {
-		onRequest(r.operation.name, r.http.Response.StatusCode(), isOverloaded, time.Since(startedAt))
+		duration := time.Since(startedAt)
+		onRequest(r.operation.name, r.http.Response.StatusCode(), isOverloaded, duration)
+		if onBucketRequest := r.server.options.OnBucketRequest; onBucketRequest != nil && r.config != nil {
+			onBucketRequest(r.config.GetBucketID(), r.operation.name, duration)
+		}
 	}
 }
 

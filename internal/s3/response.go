@@ -83,6 +83,7 @@ var statusCodes = map[wire.Code]s3error.Code{
 	wire.CodeDiskFull:           s3error.InsufficientStorage,
 	wire.CodeAlreadyExists:      s3error.BucketAlreadyOwnedByYou,
 	wire.CodeNotEmpty:           s3error.BucketNotEmpty,
+	wire.CodeQuotaExceeded:      s3error.QuotaExceeded,
 	wire.CodeWrongCluster:       s3error.WrongCluster,
 }
 

@@ -130,6 +130,8 @@ type Options struct {
 	AuditLog *audit.Log // May be nil.
 	// OnRequest is called for each request, before its response is sent. operation is from a fixed set.
 	OnRequest func(operation string, statusCode int, isOverloaded bool, duration time.Duration)
+	// OnBucketRequest follows OnRequest for a request whose bucket exists.
+	OnBucketRequest func(bucketID routing.PartitionID, operation string, duration time.Duration)
 }
 
 // Server is the S3 endpoint of one node.

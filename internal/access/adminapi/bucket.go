@@ -52,6 +52,8 @@ type Config struct {
 	Sources      []Source            `json:"sources"`
 	CreatedAt    time.Time           `json:"created_at"`
 	IsPublicRead bool                `json:"public_read"`
+	HasPolicy    bool                `json:"has_policy,omitempty"`
+	Quota        Quota               `json:"quota,omitzero"`
 	// Role is "" unless the bucket refuses writes in favor of PeerLocation, which is in another cluster.
 	Role         string `json:"role,omitempty"`
 	PeerLocation string `json:"peer_location,omitempty"`
@@ -69,7 +71,8 @@ func NewConfig(config *routing.Config) Config {
 	return Config{Name: config.Name, Role: role, PeerLocation: config.Settings.Site.Location, IsImporting: config.Settings.Site.ImportID != 0,
 		BucketID: config.GetBucketID(), PartitionID: config.PartitionID, PartitionBy: GetPartitioning(config),
 		Start: config.Interval.Start, End: config.Interval.End, Version: config.Version, Status: config.Status.String(), Sources: newSources(config.Sources),
-		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, Move: NewMove(config), Split: NewSplit(config)}
+		CreatedAt: DecodeTime(config.Settings.CreatedAt), IsPublicRead: config.Settings.IsPublicRead, HasPolicy: config.Settings.Policy != "",
+		Quota: NewQuota(config.Settings.Quota), Move: NewMove(config), Split: NewSplit(config)}
 }
 
 func newSources(sources []routing.Source) (result []Source) {

@@ -50,6 +50,8 @@ type StatusRequest struct {
 	// BusiestLimit bounds Status.BusiestBuckets. With BusiestNodeID, those count only the partitions of which that node is a source.
 	BusiestLimit  int            `json:"busiest_limit,omitempty"`
 	BusiestNodeID routing.NodeID `json:"busiest_node_id,omitempty"`
+	// UsageLimit asks for that many of the largest buckets, of the busiest, and of those nearest to their quotas, in Status.Usages.
+	UsageLimit int `json:"usage_limit,omitempty"`
 }
 
 // Status is the state of the cluster. It is available while the system bucket is down.
@@ -83,6 +85,7 @@ type Status struct {
 	Limits    Limits             `json:"limits"`
 
 	BusiestBuckets []BucketSummary `json:"busiest_buckets,omitempty"` // With the highest request rate first.
+	Usages         []BucketUsage   `json:"usages,omitempty"`
 }
 
 // GetStatus returns the state of the cluster.

@@ -293,7 +293,8 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 	case (code == wire.CodeInvalid || code == wire.CodeWrongCluster) && o.call.method == wire.MethodPut && len(o.outstanding) > 0:
 		o.scheduleAttempt(o.call.deadline, false) // The outcome is unknown until the hedge has been refused too.
 	case code == wire.CodeNotFound || code == wire.CodePreconditionFailed || code == wire.CodeConflict ||
-		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeWrongCluster || code == wire.CodeOverloaded && o.call.isForwarded:
+		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeWrongCluster || code == wire.CodeQuotaExceeded ||
+		code == wire.CodeOverloaded && o.call.isForwarded:
 		return status
 	case isNotSent || isMisrouted || code == wire.CodeMissingChunk || code == wire.CodeDenied || code == wire.CodeDiskFull:
 		o.scheduleAttempt(now, false)

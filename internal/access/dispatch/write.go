@@ -46,6 +46,8 @@ type WriteOptions struct {
 	MayStoreAsChunk bool
 	// NeedsObjectSpace makes the write of an upload record fail with CodeDiskFull unless a quorum has space for the upload's object.
 	NeedsObjectSpace bool
+	// IsAssembled says that the entry consists of stored parts, which count toward a quota already.
+	IsAssembled bool
 	// ImportID and ImportedModifiedAt are as in wire.TokenRequest. Only a peer may set them.
 	ImportID           uint64
 	ImportedModifiedAt int64
@@ -218,13 +220,16 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 }
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
-	kind := wire.GetWriteKind(entry)
+	kind, size := wire.GetWriteKind(entry), entry.Size
+	if options.IsAssembled {
+		size = 0
+	}
 	if options.NeedsObjectSpace {
 		kind = wire.WriteReference
 	}
 	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
 		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds()),
-		ImportID: options.ImportID, ImportedModifiedAt: options.ImportedModifiedAt}, deadline)
+		ImportID: options.ImportID, ImportedModifiedAt: options.ImportedModifiedAt, Size: size}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

@@ -16,8 +16,8 @@ const (
 
 func classifyCode(code wire.Code) string {
 	switch code {
-	case wire.CodeOK, wire.CodeRedirect, wire.CodeUnknownBucket, wire.CodeConflict, wire.CodeMissingChunk:
-		return outcomeOK // The last four are steps of the protocol, after which the client continues.
+	case wire.CodeOK, wire.CodeRedirect, wire.CodeUnknownBucket, wire.CodeConflict, wire.CodeSuperseded, wire.CodeMissingChunk:
+		return outcomeOK // The last five are steps of the protocol, after which the client continues.
 	case wire.CodeOverloaded:
 		return outcomeOverloaded
 	case wire.CodeUnavailable, wire.CodeOutcomeUnknown, wire.CodeDiskFull, wire.CodeInternal:

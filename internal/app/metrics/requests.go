@@ -1,5 +1,5 @@
-// Package metrics measures one server for Prometheus and for the console. Every label has a fixed set of values: none
-// names a bucket, a key, a client or another node.
+// Package metrics measures one server for Prometheus and for the console. The number of series is bounded: no label names
+// a key, a client or another node, and only a fixed number of buckets are named.
 package metrics
 
 import (
@@ -73,11 +73,13 @@ var latencyBounds = prometheus.ExponentialBuckets(50e-6, 2, 19)
 
 // Requests counts and times the requests of clients. It is a prometheus.Collector.
 type Requests struct {
+	Buckets BucketSampler
+
 	counts    *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 	// The request path indexes these arrays instead of hashing labels.
 	histograms [protocolCount][kindCount]prometheus.Histogram
-	counters   [protocolCount][len(clientMethods)][wire.CodeInternal + 1]atomic.Pointer[prometheus.Counter]
+	counters   [protocolCount][len(clientMethods)][wire.CodeCount]atomic.Pointer[prometheus.Counter]
 	errorCount atomic.Uint64 // Of native and S3 requests.
 }
 
@@ -166,8 +168,8 @@ func peekCode(header []byte) wire.Code {
 		return wire.CodeInternal
 	}
 	code, _, err := msgp.ReadUint8Bytes(rest)
-	if err != nil {
+	if err != nil || wire.Code(code) >= wire.CodeCount {
 		return wire.CodeInternal
 	}
-	return min(wire.Code(code), wire.CodeInternal)
+	return wire.Code(code)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/app/console"
 	"github.com/reelhouse/reelstore/internal/app/metrics"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	maxScrapeCount       = 4
 	// adminClientTimeout ends a stalled request, which may hold one of maxScrapeCount. A profile adds its own duration.
 	adminClientTimeout = time.Minute
+	// measuredBucketCount is a third of the buckets that the metrics of the cluster name.
+	measuredBucketCount = 100
 )
 
 // adminPort is the HTTP server for health checks, metrics, profiles and the console. It listens before the node has started.
@@ -69,14 +72,24 @@ func (s *server) newAdminHandler() *http.ServeMux {
 	mux.Handle("GET /debug/pprof/", site.RequireBasicAuth(profiles))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
-	mux.Handle("GET /metrics", newMetricsHandler(s.requests, metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool), metrics.NewPacketCollector(s.config.Address),
+	mux.Handle("GET /metrics", newMetricsHandler(s.requests, s.requests.Buckets.NewCollector(s.getBucketName),
+		metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool), metrics.NewPacketCollector(s.config.Address),
 		metrics.NewNetworkCollector(&s.traffic, s.peerPool, s.eventLoop), metrics.NewRuntimeCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})))
 	mux.Handle("GET /metrics/cluster", newMetricsHandler(metrics.NewClusterCollector(func() (*adminapi.Status, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), clusterScrapeTimeout)
 		defer cancel()
-		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1})
+		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1, UsageLimit: measuredBucketCount})
 	})))
 	return mux
+}
+
+// getBucketName returns "" unless partitionID belongs to a user's bucket.
+func (s *server) getBucketName(partitionID routing.PartitionID) string {
+	config := s.node.Directory.GetConfig(partitionID)
+	if config == nil || partitionID == routing.SystemBucketID {
+		return ""
+	}
+	return config.Name
 }
 
 func newMetricsHandler(sources ...prometheus.Collector) http.Handler {

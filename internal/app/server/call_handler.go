@@ -47,8 +47,14 @@ func (h *callHandler) HandleCall(call *rpc.Call) {
 	if !wire.IsPeerMethod(call.Method) && call.Method != wire.MethodChangeWait {
 		h.activeCount.Add(1)
 		respond, method, isFromPeer, receivedAt := call.Respond, call.Method, call.Principal.IsPeer, call.ReceivedAt
+		var draw metrics.Draw
+		if !isFromPeer { // A forwarded request counts where it entered the cluster.
+			draw = h.requests.Buckets.DrawCall(&call.Request)
+		}
 		call.Respond = func(response rpc.Response) {
-			h.requests.ObserveCall(method, isFromPeer, response.Header, time.Since(receivedAt))
+			duration := time.Since(receivedAt)
+			h.requests.ObserveCall(method, isFromPeer, response.Header, duration)
+			h.requests.Buckets.Observe(draw, duration)
 			respond(response)
 			h.activeCount.Add(-1)
 		}

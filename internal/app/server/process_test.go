@@ -183,7 +183,13 @@ func TestAdminPort(t *testing.T) {
 	}
 	require.Contains(t, nodeMetrics, "go_sched_latencies_seconds_count")
 	require.Contains(t, clusterMetrics, `reelstore_cluster_nodes{state="up"} 3`)
-	require.NotContains(t, nodeMetrics+clusterMetrics, bucketName)
+	require.Contains(t, nodeMetrics, `reelstore_bucket_latency_p99_seconds{bucket="`+bucketName+`",kind="write"}`)
+	require.Contains(t, clusterMetrics, `reelstore_cluster_bucket_bytes{bucket="`+bucketName+`"}`)
+	for line := range strings.Lines(nodeMetrics + clusterMetrics) {
+		if strings.Contains(line, bucketName) {
+			require.Regexp(t, "^reelstore_(cluster_)?bucket_", line, "only the families with a bounded number of buckets may name one")
+		}
+	}
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)
 	for _, metricName := range regexp.MustCompile(`reelstore_\w+`).FindAllString(string(alerts), -1) {

@@ -19,7 +19,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		// The system's temporary directory may be in memory.
 		SpillDirectory: s.config.DataDirectory,
 		GetSpillSpace:  func() int64 { return s.node.Store.GetSpareBytes(storage.ClassBody) },
-		Logger:         s.logger, AuditLog: s.auditLog, OnRequest: s.requests.ObserveS3Request,
+		Logger:         s.logger, AuditLog: s.auditLog, OnRequest: s.requests.ObserveS3Request, OnBucketRequest: s.requests.Buckets.ObserveS3Request,
 	})
 	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })

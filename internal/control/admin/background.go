@@ -28,6 +28,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.runSplitStages(ctx) })
 	group.Go(func() { s.announceSelf(ctx) })
 	group.Go(func() { s.followClusterVersion(ctx) })
+	group.Go(func() { s.runQuotaChecks(ctx) })
 	s.runLeader(ctx)
 	s.commands.close()
 	group.Wait()

@@ -71,6 +71,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationDeleteBucket:      newOperation(forAnyKey, onAnyNode, s.serveDeleteBucket),
 		adminapi.OperationSetVersioning:     newOperation(forAnyKey, onAnyNode, s.setVersioning),
 		adminapi.OperationSetLifecycle:      newOperation(forAnyKey, onAnyNode, s.setLifecycle),
+		adminapi.OperationSetQuota:          newOperation(forClusterAdmins, onAnyNode, s.setQuota),
 		adminapi.OperationStartRestore:      newOperation(forAnyKey, onAnyNode, s.startRestore),
 		adminapi.OperationMoveBucket:        newOperation(forClusterAdmins, onLeader, s.moveBucket),
 		adminapi.OperationSplitBucket:       newOperation(forClusterAdmins, onLeader, s.splitBucket),

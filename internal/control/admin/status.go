@@ -27,6 +27,9 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 	if request.BusiestLimit > 0 {
 		status.BusiestBuckets = listBusiestBuckets(snapshot, request.BusiestNodeID, min(request.BusiestLimit, defaultStatusBucketLimit))
 	}
+	if request.UsageLimit > 0 {
+		status.Usages = listTopUsages(snapshot, min(request.UsageLimit, defaultStatusBucketLimit))
+	}
 	status.Standbys = s.options.Standbys.ListStandbys(ctx, defaultStatusBucketLimit)
 	draining := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(record *directory.NodeRecord) bool { return !record.IsDraining })
 	status.Drains = s.placer.MeasureDrains(snapshot, draining, isDirectoryAvailable)

@@ -29,7 +29,7 @@ func (v View) GetHealth(config *routing.Config) adminapi.Health {
 func (v View) DiagnoseBucket(config *routing.Config, now time.Time, deadTimeout time.Duration) adminapi.Condition {
 	voters, load := v.SelectServing(config), v.GetLoad(config)
 	condition := adminapi.Condition{Health: v.GetHealth(config), ObjectCount: load.ObjectCount, ByteCount: load.ByteCount,
-		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare(), IsCountUnknown: v.isCountUnknown(config)}
+		RequestRate: load.RequestRate, StaleShare: load.GetStaleShare(), IsCountUnknown: v.IsCountUnknown(config)}
 	var reasons []string
 	for index := range (config.GetMembers() &^ voters).All() {
 		reasons = append(reasons, v.describeNonVoter(config, &config.Sources[index]))
@@ -93,8 +93,8 @@ func (v View) selectDamaged(config *routing.Config) routing.Set {
 	})
 }
 
-// isCountUnknown reports whether a source of config is down, and none has reported a copy.
-func (v View) isCountUnknown(config *routing.Config) bool {
+// IsCountUnknown reports whether a source of config is down, and none has reported a copy.
+func (v View) IsCountUnknown(config *routing.Config) bool {
 	for index := range config.GetOldSet().All() {
 		if _, hasCopy := v.GetNode(config.Sources[index].NodeID).Copies[config.PartitionID]; hasCopy {
 			return false

@@ -101,23 +101,25 @@ type Load struct {
 	RequestRate, StaleRequestRate float64 // Of all sources together.
 	// HiddenBytes is the size of the parts of open uploads and of the unreferenced chunks, which a move copies too.
 	HiddenBytes int64
+	PartBytes   int64 // The part of HiddenBytes that counts toward a quota.
 }
 
 // GetLoad returns the load of a bucket according to its sources.
 func (v View) GetLoad(config *routing.Config) Load {
 	var load Load
-	var totalBytes int64 // A copy that lags holds as parts or chunks what the others hold as objects.
+	var totalBytes, quotaBytes int64 // A copy that lags holds as parts or chunks what the others hold as objects.
 	for index := range config.Sources {
 		node := v.GetNode(config.Sources[index].NodeID)
 		report := node.Copies[config.PartitionID]
 		load.ObjectCount, load.ByteCount = max(load.ObjectCount, report.ObjectCount), max(load.ByteCount, report.ByteCount)
 		totalBytes = max(totalBytes, report.ByteCount+report.getHiddenBytes())
+		quotaBytes = max(quotaBytes, report.ByteCount+report.PartBytes)
 		if !node.IsDown() {
 			load.RequestRate += float64(report.RequestRate)
 			load.StaleRequestRate += float64(report.StaleRequestRate)
 		}
 	}
-	load.HiddenBytes = totalBytes - load.ByteCount
+	load.HiddenBytes, load.PartBytes = totalBytes-load.ByteCount, quotaBytes-load.ByteCount
 	return load
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false
-//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split Site
+//msgp:vartuple Config Source Settings MoveRecord Standing Interval Split Site Quota
 //msgp:replace CellID with:uint32
 //msgp:limit arrays:65536
 
@@ -125,6 +125,14 @@ type Settings struct {
 	Policy     string // The S3 bucket policy, or "". See package policy.
 	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public.
 	IgnoresObjectACLs bool
+	Quota             Quota
+}
+
+// Quota limits the Usage of a bucket. A limit of 0 means none.
+type Quota struct {
+	MaxBytes, MaxObjects int64
+	// A partition knows only its own usage. The leader sets these while the total of a split bucket is at a limit.
+	HasReachedBytes, HasReachedObjects bool
 }
 
 // SiteRole says which requests a bucket serves while another cluster has a copy of it.

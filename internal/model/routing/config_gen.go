@@ -587,10 +587,81 @@ func (z PartitionID) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Quota) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, z.MaxBytes)
+	o = msgp.AppendInt64(o, z.MaxObjects)
+	o = msgp.AppendBool(o, z.HasReachedBytes)
+	o = msgp.AppendBool(o, z.HasReachedObjects)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Quota) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.MaxBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxObjects, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasReachedBytes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasReachedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasReachedObjects, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasReachedObjects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Quota) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
@@ -606,6 +677,11 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Lifecycle)
 	o = msgp.AppendString(o, z.Policy)
 	o = msgp.AppendBool(o, z.IgnoresObjectACLs)
+	o, err = z.Quota.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Quota")
+		return
+	}
 	return
 }
 
@@ -710,6 +786,14 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Quota.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Quota")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -724,7 +808,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle) + msgp.StringPrefixSize + len(z.Policy) + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle) + msgp.StringPrefixSize + len(z.Policy) + msgp.BoolSize + z.Quota.Msgsize()
 	return
 }
 

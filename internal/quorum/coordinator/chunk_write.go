@@ -21,6 +21,9 @@ func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, re
 		if err := checkReadRole(config, request.Key); err != nil { // A standby stores the chunks of its origin.
 			return err
 		}
+		if err := c.checkChunkQuota(ctx, config); err != nil {
+			return err
+		}
 		if err := c.checkFreeSpace(ctx, config, request.Key, wire.WriteBody); err != nil {
 			return err
 		}

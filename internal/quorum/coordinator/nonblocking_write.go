@@ -41,7 +41,7 @@ type startedToken struct {
 // the operation must start again with CreateToken.
 func (c *Coordinator) StartToken(local *replica.Replica, config *routing.Config, request *wire.TokenRequest, done func(*wire.Token)) (isStarted bool) {
 	if object.IsHiddenKey(request.Key) || config.PartitionID == routing.SystemBucketID || request.PriorityMillis != 0 || !c.servesKey(config, request.Key) ||
-		checkWriteRole(config, request.Key) != nil || c.needsClockSample(config) {
+		checkWriteRole(config, request.Key) != nil || c.needsClockSample(config) || c.isNearQuota(config, request) {
 		return false
 	}
 	t := &startedToken{coordinator: c, request: request, done: done}

@@ -56,6 +56,8 @@ func (c *Coordinator) createOrderedToken(ctx context.Context, config *routing.Co
 	}
 	if token, err = completeToken(config, request, found, memberIndex); err != nil {
 		return token, nil, err
+	} else if err := c.checkQuota(ctx, config, request, found.entry); err != nil {
+		return token, nil, err
 	} else if request.Condition.Kind == wire.Unconditional {
 		return token, found, c.checkFreeSpace(ctx, config, request.Key, request.Write)
 	}

@@ -104,7 +104,7 @@ func (s *Service) decideUpload(ctx context.Context, upload *Upload, references [
 	entry, err := s.assembleEntry(ctx, upload, references, options)
 	var token wire.Token
 	if err == nil {
-		entry.MD5 = combinedMD5
+		entry.MD5, options.Write.IsAssembled = combinedMD5, true
 		token, err = s.Dispatcher.CreateToken(ctx, upload.Bucket, entry, options.Write)
 	}
 	if err == nil {

@@ -64,6 +64,7 @@ var (
 	NotImplemented                = Code{"NotImplemented", 501}
 	TemporaryRedirect             = Code{"TemporaryRedirect", 307}
 	PreconditionFailed            = Code{"PreconditionFailed", 412}
+	QuotaExceeded                 = Code{"QuotaExceeded", 403} // As in Ceph. Amazon S3 has no such code.
 	RequestHeaderSectionTooLarge  = Code{"RequestHeaderSectionTooLarge", 400}
 	RequestTimeTooSkewed          = Code{"RequestTimeTooSkewed", 403}
 	RequestTimeout                = Code{"RequestTimeout", 400}

@@ -101,7 +101,7 @@ func (f *Frontend) authorizeKey(ctx context.Context, principal rpc.Principal, na
 	case isAllowed(caller):
 		return nil
 	case principal.Grant != nil:
-		return wire.NewError(wire.CodeDenied, "the request for key or prefix %q in bucket %q is denied%s", access.Key, name, caller.DescribeGrant())
+		return wire.NewError(wire.CodeDenied, "this request for key or prefix %q in bucket %q is not allowed%s", access.Key, name, caller.DescribeGrant())
 	case right == directory.RightRead:
 		return wire.NewError(wire.CodeDenied, "access key %s may not read bucket %q", principal.AccessKey, name)
 	case right == directory.RightAdmin:

@@ -106,6 +106,7 @@ type TokenRequest struct {
 	ImportedModifiedAt int64
 	// ImportID is not 0 only in the write of an import (R24). The token is refused unless the bucket's settings name that import.
 	ImportID uint64
+	Size     int64 // What the write adds toward a quota, before the entry that it replaces is subtracted.
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.

@@ -1764,8 +1764,8 @@ func (z *Token) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1791,6 +1791,7 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, z.PriorityMillis)
 	o = msgp.AppendInt64(o, z.ImportedModifiedAt)
 	o = msgp.AppendUint64(o, z.ImportID)
+	o = msgp.AppendInt64(o, z.Size)
 	return
 }
 
@@ -1909,6 +1910,14 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Size, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1923,6 +1932,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
 	return
 }

@@ -42,12 +42,16 @@ const (
 	// CodeSuperseded means that this attempt stored nothing and that the token's base has been overwritten. It is a
 	// conflict if no other attempt with the token can have been executed, and an unknown outcome otherwise.
 	CodeSuperseded
-	CodeWrongCluster // The bucket is a standby or has been handed over. The message names the bucket that accepts writes.
+	CodeWrongCluster  // The bucket is a standby or has been handed over. The message names the bucket that accepts writes.
+	CodeQuotaExceeded // The write would exceed the bucket's quota.
+
+	// CodeCount exceeds every code.
+	CodeCount
 )
 
 var codeNames = [...]string{"ok", "redirect", "unknown bucket", "no such bucket", "not found", "precondition failed",
 	"conflict", "unavailable", "outcome unknown", "overloaded", "invalid request", "access denied", "missing chunk",
-	"disk full", "already exists", "not empty", "internal error", "superseded", "wrong cluster"}
+	"disk full", "already exists", "not empty", "internal error", "superseded", "wrong cluster", "quota exceeded"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {
