@@ -108,7 +108,8 @@ func TestACLMakesObjectPublic(t *testing.T) {
 	require.NoError(t, err)
 	requireSuccess(owner.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: upload.Key, UploadId: upload.UploadId,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{PartNumber: new(int32(1)), ETag: part.ETag}}}}))
-	checkAnonymousReads(t, bucket, http.StatusOK, "/put", "/put?versionId="+*first.VersionId, "/public-copy", "/parts")
+	require.Equal(t, http.StatusNoContent, postFormFields(t, bucket, []string{"acl", string(public)}).StatusCode)
+	checkAnonymousReads(t, bucket, http.StatusOK, "/key", "/put", "/put?versionId="+*first.VersionId, "/public-copy", "/parts")
 	checkAnonymousReads(t, bucket, http.StatusForbidden, "/copy", "/absent", "", "?location", "/put?acl", "/put?tagging")
 
 	for _, test := range []struct {
