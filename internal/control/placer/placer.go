@@ -86,7 +86,8 @@ type failure struct {
 func New(options Options) *Placer {
 	return &Placer{options: options, passLock: semaphore.NewWeighted(1), proposed: map[routing.PartitionID]*routing.Config{},
 		failures: map[routing.PartitionID]failure{}, drainTrackers: map[routing.NodeID]progressTracker{},
-		abortedChildIDs: map[splitPoint][]routing.PartitionID{}, memory: policyMemory{searches: map[searchKey]*pointSearch{}}}
+		abortedChildIDs: map[splitPoint][]routing.PartitionID{},
+		memory:          policyMemory{searches: map[searchKey]*pointSearch{}, abortBackoffs: map[routing.PartitionID]abortBackoff{}}}
 }
 
 // TakeSnapshot is Options.TakeSnapshot with the results of this placer's recent proposals.
@@ -127,7 +128,7 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 		decisions.planRebalance(current)
 	}
 	if p.memory.dropExpiredSearches(time.Now()); time.Since(p.passedAt) > maxPassInterval { // Another node has led since.
-		p.memory.overloadedSince = nil
+		p.memory.overloadedSince, p.memory.loadedSince = nil, nil
 	}
 	decisions.planPolicy(current == nil)
 	p.startSearches(ctx, snapshot, decisions.queries)
