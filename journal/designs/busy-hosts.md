@@ -30,6 +30,20 @@ On quiet machines the delay stays low. Read / write p99 in ms, geometric means o
 The read p99 beside the silent node was 270 to 642 ms by seed before, and 156 to 174 ms after.
 A token bucket was not built: it would be empty when a node falls silent.
 
+## Hints of steal
+
+Load hints last 2 s, so a client of a large cluster rarely has one. Steal lasts for minutes. A node with 12% or more now reports it in every reply, and for 30 s a client or forwarder prefers
+another source that it is connected to. With the budgets, a longer warm-up and `-busy-rate` 335 and 420, at which the nodes are about as busy as the real ones were before:
+
+| rate | hints | all requests, no fault | beside a silent node | its longest request | failures |
+|---|---|---|---|---|---|
+| 335 | without | 112 / 160 | 187 / 344 | 669 | 0 |
+| 335 | **with** | 97 / 146 | 159 / 231 | 402 | 0 |
+| 420 | without | 135 / 218 | 356 / 825 | 1,324 | 36 |
+| 420 | **with** | 115 / 178 | 192 / 300 | 604 | 0 |
+
+An [earlier attempt](../measurements/tail-latency.md#what-did-not-pay) to route around stalls gained little on real machines with less steal. The hint is absent on such machines.
+
 ## Reports to a slow node
 
 On 270 servers, each sent 6.5 reports a second that a peer was slow, all to the few saturated machines, which ignore them while they are loaded. A node now declines the reports that it does not need,
@@ -41,5 +55,9 @@ and their senders pause for about 6 s. With 100 reporters that is under a sixth 
 |---|---|---|
 | Clients prefer the third copy while a cell source is silent; without the budgets | 121 / 218 | 391 / 1,190 |
 | A peer is slow from 2.5 times the median latency, not 4; with the budgets | 97 / 143 | 164 / 272 |
+| The same with the hints of steal, at a rate of 335 | 97 / 134 | 177 / 271 |
+| A cost of steal of up to 24 ms, not 14, at 335 | 98 / 143 | 158 / 220 |
+| Coordinators avoid a cellmate with steal too; all know the true steal, at 335 | 101 / 161, against 97 / 142 | 150 / 216, against 147 / 226 |
+| The budget's delay replaces a higher estimate | No run ended within 3 minutes, probably in a storm of hedges. | |
 
 I expected the silent node's cellmates to saturate. They gained about 10 points of CPU time at most, and the slow partitions were those whose other copies had a high steal.

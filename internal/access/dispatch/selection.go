@@ -232,7 +232,7 @@ func (s *selection) considerServer(target *server, cost time.Duration, isForward
 	delay := min(latency, maxLatencyCost) + computeLoadCost(target.getLoad(s.now), latency)
 	// The noise grows with the delay, so that clients with equal information do not all turn to the same node.
 	cost += delay/2 + rand.N(delay+costJitter)
-	if s.best.server == nil || cost < s.best.cost {
-		s.best = candidate{target, cost, isForwarded, isConnected}
+	if next := (candidate{target, cost, isForwarded, isConnected}); s.best.server == nil || cost+s.compareSteal(next) < s.best.cost {
+		s.best = next
 	}
 }

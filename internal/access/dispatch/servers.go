@@ -60,6 +60,7 @@ type server struct {
 	loadValidUntil       atomicTime
 	demand               usageMeter // Of the requests that could have used a connection to this node, while there was none.
 	load                 atomic.Uint32
+	steal                stealHint
 	isListed             atomic.Bool // In Dispatcher.connections.
 }
 
@@ -109,6 +110,7 @@ func (d *Dispatcher) applyHints(served *route, sender *server, hints *wire.Hints
 	if hints == nil {
 		hints = &wire.Hints{}
 	}
+	sender.steal.storePercent(hints.StealPercent, now)
 	for index, source := range served.servers {
 		load := uint8(0)
 		if index < len(hints.Loads) {

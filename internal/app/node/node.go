@@ -15,6 +15,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/cpuusage"
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
 	"github.com/reelhouse/reelstore/internal/control/directory"
@@ -78,8 +79,8 @@ type Options struct {
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
 	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
-	// SampleUtilization returns the CPU utilization of a simulated machine since its last call. It may be nil.
-	SampleUtilization func() float64
+	// SampleCPU returns the CPU usage of a simulated machine since its last call. It may be nil.
+	SampleCPU func() cpuusage.Sample
 }
 
 // Node is one running server.
@@ -239,7 +240,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
-	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients.GetBalancer()) }
+	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients) }
 	detectSnapshots := func(ctx context.Context) { snapshots.Run(ctx, n.listWitnesses) }
 	recoverSources := func(ctx context.Context) {
 		n.Reconfigurer.RunFirstRecoveries(ctx, func() {

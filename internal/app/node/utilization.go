@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/cpuusage"
+	"github.com/reelhouse/reelstore/internal/serving/frontend"
 	"github.com/reelhouse/reelstore/internal/serving/hotcache"
 )
 
@@ -13,16 +14,16 @@ import (
 // Above it the process is the bottleneck, and batches form by themselves.
 const maxProcessShare = 0.65
 
-// reportUtilization samples the node's CPU utilization until ctx ends. balancer gets each sample, and the store and
+// reportUtilization samples the node's CPU utilization until ctx ends. clients gets each sample, and the store and
 // the event loop a moving average.
-func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balancer) {
+func (n *Node) reportUtilization(ctx context.Context, clients *frontend.Frontend) {
 	if n.options.Store.IsSimulation { // Many nodes share the process, so only queueing delay counts.
 		for clock.Sleep(ctx, hotcache.BalanceInterval) == nil {
-			var utilization float64
-			if n.options.SampleUtilization != nil {
-				utilization = n.options.SampleUtilization()
+			sample := cpuusage.Sample{Duration: hotcache.BalanceInterval}
+			if n.options.SampleCPU != nil {
+				sample = n.options.SampleCPU()
 			}
-			balancer.FinishInterval(hotcache.BalanceInterval, utilization)
+			clients.RecordCPUSample(sample)
 			n.recordUtilization(cpuusage.Sample{})
 		}
 		return
@@ -34,7 +35,7 @@ func (n *Node) reportUtilization(ctx context.Context, balancer *hotcache.Balance
 	}
 	for sampler := cpuusage.NewSampler(getSpareTime); clock.Sleep(ctx, hotcache.BalanceInterval) == nil; {
 		sample := sampler.TakeSample()
-		balancer.FinishInterval(sample.Duration, sample.Total)
+		clients.RecordCPUSample(sample)
 		n.recordUtilization(sample)
 		total, process = (total+sample.Total)/2, (process+sample.Process)/2
 		n.Admission.SetUtilization(sample.Machine)

@@ -21,52 +21,57 @@ type Sample struct {
 	Total float64
 	// Machine is like Total, but includes all of the machine's busy time, whoever caused it.
 	Machine float64
+	// Steal is the part of Machine that the host has given to other machines.
+	Steal float64
 }
 
 // Sampler measures consecutive intervals. It is not safe for concurrent use.
 type Sampler struct {
-	getSpinTime              func() time.Duration
-	sampledAt                time.Time
-	processTime, machineTime time.Duration
+	getSpinTime                         func() time.Duration
+	sampledAt                           time.Time
+	processTime, machineTime, stealTime time.Duration
 }
 
 // NewSampler starts the first interval. getSpinTime returns the CPU time that the process has spent waiting for work,
 // which counts as idle.
 func NewSampler(getSpinTime func() time.Duration) *Sampler {
 	spinTime := getSpinTime()
-	return &Sampler{getSpinTime, time.Now(), readProcessTime() - spinTime, readMachineBusyTime() - spinTime}
+	busyTime, stealTime := readMachineTimes()
+	return &Sampler{getSpinTime, time.Now(), readProcessTime() - spinTime, busyTime - spinTime, stealTime}
 }
 
 // TakeSample ends the current interval and starts the next.
 func (s *Sampler) TakeSample() Sample {
 	start := *s
 	*s = *NewSampler(s.getSpinTime)
-	return computeSample(s.sampledAt.Sub(start.sampledAt), max(s.processTime-start.processTime, 0), s.machineTime-start.machineTime, runtime.GOMAXPROCS(0))
+	sample := computeSample(s.sampledAt.Sub(start.sampledAt), max(s.processTime-start.processTime, 0), s.machineTime-start.machineTime, runtime.GOMAXPROCS(0))
+	sample.Steal = min(max(s.stealTime-start.stealTime, 0).Seconds()/(sample.Duration.Seconds()*float64(runtime.GOMAXPROCS(0))), 1)
+	return sample
 }
 
 func computeSample(duration, processTime, machineTime time.Duration, processorCount int) Sample {
 	capacity := duration.Seconds() * float64(processorCount)
 	totalTime := max(processTime, min(machineTime, maxOverheadFactor*processTime))
-	return Sample{duration, min(processTime.Seconds()/capacity, 1), min(totalTime.Seconds()/capacity, 1),
-		min(max(processTime, machineTime).Seconds()/capacity, 1)}
+	return Sample{Duration: duration, Process: min(processTime.Seconds()/capacity, 1), Total: min(totalTime.Seconds()/capacity, 1),
+		Machine: min(max(processTime, machineTime).Seconds()/capacity, 1)}
 }
 
 // machineCPUCount spares a confined process the parsing of /proc/stat, which takes 0.3 ms with 32 CPUs.
 var machineCPUCount atomic.Int32
 
-// readMachineBusyTime returns 0 if the process is confined to some of the CPUs, or the system has no /proc/stat.
-func readMachineBusyTime() time.Duration {
+// readMachineTimes returns zeros if the process is confined to some of the CPUs, or the system has no /proc/stat.
+func readMachineTimes() (busyTime, stealTime time.Duration) {
 	if int(machineCPUCount.Load()) > runtime.GOMAXPROCS(0) {
-		return 0
+		return 0, 0
 	}
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	stat, err := filesystem.Stat()
 	if machineCPUCount.Store(int32(len(stat.CPU))); err != nil || len(stat.CPU) != runtime.GOMAXPROCS(0) {
-		return 0
+		return 0, 0
 	}
 	cpu := stat.CPUTotal
-	return time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal) * float64(time.Second))
+	return time.Duration((cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal) * float64(time.Second)), time.Duration(cpu.Steal * float64(time.Second))
 }

@@ -49,6 +49,7 @@ type Frontend struct {
 	balancer       *hotcache.Balancer
 	refreshLimiter *rate.Limiter
 	slowReports    slowReports
+	steal          stealGauge
 	openBlobs      openBlobTable
 }
 
@@ -98,9 +99,6 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	f.balancer.Register(mux)
 	f.registerWatch(mux)
 }
-
-// GetBalancer returns the balancer, whose intervals the node must finish.
-func (f *Frontend) GetBalancer() *hotcache.Balancer { return f.balancer }
 
 func (f *Frontend) listUsableNodes() []string {
 	var nodes []string

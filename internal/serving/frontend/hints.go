@@ -64,10 +64,11 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 		}
 		loads[ownIndex] = ownLoad
 	}
-	if hints.Unreachable == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && !hints.MayConnect && len(hints.CacheAddresses)+len(hints.SilentNodes) == 0 && loads == [routing.MaxSourceCount]uint8{} {
+	hints.StealPercent = uint8(f.steal.percent.Load())
+	if hints.Unreachable == 0 && hints.StealPercent == 0 && !hints.IsHedgeForbidden && !hints.IsCrowded && !hints.MayConnect && len(hints.CacheAddresses)+len(hints.SilentNodes) == 0 && loads == [routing.MaxSourceCount]uint8{} {
 		return nil
 	}
 	return &wire.Hints{Unreachable: hints.Unreachable, IsHedgeForbidden: hints.IsHedgeForbidden, IsCrowded: hints.IsCrowded, MayConnect: hints.MayConnect,
-		CacheAddresses: hints.CacheAddresses, SilentNodes: hints.SilentNodes,
+		CacheAddresses: hints.CacheAddresses, SilentNodes: hints.SilentNodes, StealPercent: hints.StealPercent,
 		Loads: append([]uint8(nil), loads[:len(config.Sources)]...)}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/base/cpuusage"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -75,14 +76,15 @@ func (c *busyCore) handleMessage() time.Time {
 	return c.idleAt
 }
 
-// sampleUtilization returns the busy and stolen share of the time since the last call.
-func (c *busyCore) sampleUtilization() float64 {
+// takeSample covers the time since the last call.
+func (c *busyCore) takeSample() cpuusage.Sample {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	used := c.usedTime - max(time.Until(c.idleAt), 0)
-	utilization := min(float64(used-c.sampledUsedTime)/float64(time.Since(c.sampledAt)), 1)
+	sample := cpuusage.Sample{Duration: time.Since(c.sampledAt), Steal: c.steal}
+	sample.Total = min(float64(used-c.sampledUsedTime)/float64(sample.Duration), 1)
 	c.sampledAt, c.sampledUsedTime = time.Now(), used
-	return utilization
+	return sample
 }
 
 // busyCluster has the main job's load per node, and the rate of requests from each client to each node of a cluster of 900.
@@ -244,7 +246,7 @@ func TestReportBusyHostLatencies(t *testing.T) {
 		for index, rank := range c.random.Perm(len(c.names)) {
 			now := time.Now()
 			core := &busyCore{random: c.random.deriveStream(), meanSteal: stealPercents[rank] / 100, resumeAt: now, stallAt: now, sampledAt: now}
-			c.cores[c.names[index]], c.machines[index].sampleUtilization, c.machines[index].scrubInterval = core, core.sampleUtilization, time.Hour
+			c.cores[c.names[index]], c.machines[index].sampleCPU, c.machines[index].scrubInterval = core, core.takeSample, time.Hour
 		}
 		var isBusy atomic.Bool
 		c.network.onDelivery = func(m *message) {
@@ -273,7 +275,7 @@ func TestReportBusyHostLatencies(t *testing.T) {
 		defer senders.Wait()
 		defer stopLoad()
 		c.startClients(ctx, &senders)
-		time.Sleep(6 * time.Second)
+		time.Sleep(12 * time.Second)
 		c.reportPhase("none", 9*time.Second)
 		defer c.network.holdMessages(matchCrossing("m")).releaseMessages()
 		c.reportPhase("silent", 12*time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/reelhouse/reelstore/internal/app/node"
+	"github.com/reelhouse/reelstore/internal/base/cpuusage"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
@@ -26,16 +27,16 @@ const (
 // machine is a disk, a clock, a high-water mark and at most one running process. Its name is the node's ID and its first
 // address.
 type machine struct {
-	name, zone        string
-	scrubInterval     time.Duration
-	cluster           *cluster
-	sampleUtilization func() float64 // May be nil.
-	random            random
-	clockOffset       atomic.Int64
-	diskFaults        diskFaults
-	process           atomic.Pointer[process] // Nil while stopped.
-	incarnation       atomic.Uint64           // Of the last process that has started.
-	stoppedAt         atomic.Int64            // When the last process stopped, in Unix nanoseconds.
+	name, zone    string
+	scrubInterval time.Duration
+	cluster       *cluster
+	sampleCPU     func() cpuusage.Sample // May be nil.
+	random        random
+	clockOffset   atomic.Int64
+	diskFaults    diskFaults
+	process       atomic.Pointer[process] // Nil while stopped.
+	incarnation   atomic.Uint64           // Of the last process that has started.
+	stoppedAt     atomic.Int64            // When the last process stopped, in Unix nanoseconds.
 	// diskGeneration rises whenever the disk may have lost durable data.
 	diskGeneration atomic.Int64
 	hasBitRot      atomic.Bool
@@ -112,7 +113,7 @@ func (m *machine) launchProcess(isResumed bool) {
 		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitor(m.sessions)}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing, Continuity: started.endpoint.continuity, HeartbeatTransport: started.endpoint, ConnectToCluster: c.createConnector(started.endpoint),
-		ConnectToS3: c.connectToS3, SampleUtilization: m.sampleUtilization,
+		ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU,
 		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
 			Mark: m.mark, IsSimulation: true, SimulatesResume: isResumed, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}

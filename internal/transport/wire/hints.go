@@ -8,3 +8,6 @@ const SenderIndex = routing.MaxSourceCount - 1
 
 // MinQueueingLoad is the lowest value in Hints.Loads that a node reaches only through queueing delay.
 const MinQueueingLoad = 128
+
+// MinStealPercent is the lowest Hints.StealPercent. A node with less is no slower than a busy one.
+const MinStealPercent = 12

@@ -65,6 +65,7 @@ type Hints struct {
 	IsCrowded        bool            // The sender or a source has many connections.
 	MayConnect       bool            // The sender has forwarded the request, and knows of no reason against a connection to a source.
 	SilentNodes      []SilenceReport // They need not be sources of the bucket.
+	StealPercent     uint8           // The share of the recent time for which the sender's host has taken its processors, or 0 below MinStealPercent.
 }
 
 // SilenceReport names a node that one of its cellmates found silent, at most AgeMillis before the reply.

@@ -43,8 +43,8 @@ func (z Code) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint16(o, uint16(z.Unreachable))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
 	for za0001 := range z.Loads {
@@ -64,6 +64,7 @@ func (z *Hints) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.SilentNodes[za0003].Address)
 		o = msgp.AppendUint32(o, z.SilentNodes[za0003].AgeMillis)
 	}
+	o = msgp.AppendUint8(o, z.StealPercent)
 	return
 }
 
@@ -213,6 +214,14 @@ func (z *Hints) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StealPercent, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StealPercent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -235,6 +244,7 @@ func (z *Hints) Msgsize() (s int) {
 	for za0003 := range z.SilentNodes {
 		s += 1 + msgp.StringPrefixSize + len(z.SilentNodes[za0003].Address) + msgp.Uint32Size
 	}
+	s += msgp.Uint8Size
 	return
 }
 
