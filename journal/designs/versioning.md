@@ -48,5 +48,21 @@ Any failure after an attempt that may have run is now an unknown outcome: `TestR
 
 ## A restore on more cores
 
-One attempt gave no figure. `benchmarks/versioning --uploads 0 --size 1000` at `f6e6ff1c`, on 32 cores and ext4, was stopped after 190 s, before the writes, the deletes and the dry run had finished.
-The VM's CPUs waited 1,117 s in all for a contended host. The only figure for a million keys remains that of `journal/measurements/operation-speed.md`.
+`go run ./benchmarks/versioning --binary PATH --uploads 0 --size 1000 --restored-keys COUNT` ran on a 32-core AMD EPYC VM, which the three nodes and the client shared. Each figure is one run.
+The rows before and after the changes come from different VMs and key counts, so they did not alternate.
+
+| build | keys | workers | disk | restore | keys/s | dry run |
+|---|---|---|---|---|---|---|
+| `ad681f24` | 400,000 | 384 | ext4 | 37.9 s | 10,600 | 15.3 s |
+| | 400,000 | 1,024 | ext4 | 38.5 s | 10,400 | 12.1 s |
+| With both changes below | 300,000 | 384 | ext4; tmpfs | 20.6 s; 20.8 s | 14,500 | 5.9 s; 5.4 s |
+| | 300,000 | 1,024 | ext4; tmpfs | 22.6 s; 20.3 s | 13,300; 14,800 | 6.2 s; 5.7 s |
+| The same, as `89f8ebaa` | 1,000,000 | 384 | ext4 | **73.4 s** | 13,600 | 21.9 s |
+
+- **Larger pages.** The listing is sequential. A page of 500 keys took a scan of heads and several of rows, whose limit grew from 16. It now has 2,500 keys, and its first scan of rows has the size that the heads predict.
+  The dry run, which only this change affects, fell from 30-38 to 18-22 µs per key.
+- **No index read under the append lock.** The source that a token's round had not asked read a cold key three times under that lock. An accept now loads it before. On three cores, the lock's share of all CPU time fell from 13.2% to 10.1%.
+  The gain of each change on the restore itself was not measured.
+
+More workers and a tmpfs gain nothing, and about half of the cores are idle. Most requests wait in `Store.Update`, and with 1,024 workers also for the append lock. So the limit is each store's one commit pipeline, through which
+a key passes three rows: the marker's archive row, the accepted value and the entry. Which stage of it saturates is not known. A minute needs 16,700 keys/s.

@@ -70,6 +70,8 @@ The lowest and highest of three runs. The program also prints latency and server
 | overwrite, likewise | 1.21-2.00 | 2 |
 | restore of a million deleted keys of 1 KB, one run | 193 s, and 23 s as a dry run | 60 s |
 
+On 32 cores and ext4, commit `89f8ebaa` restored them in 73 s, and took 22 s for the dry run, once. [The design](../designs/versioning.md#a-restore-on-more-cores) has the limit.
+
 ## Slow cases
 
 - A multipart upload of a small object takes 20 ms, against 2.8 ms for a put. It needs several fsyncs in sequence.
