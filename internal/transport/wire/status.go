@@ -42,12 +42,16 @@ const (
 	// CodeSuperseded means that this attempt stored nothing and that the token's base has been overwritten. It is a
 	// conflict if no other attempt with the token can have been executed, and an unknown outcome otherwise.
 	CodeSuperseded
-	CodeWrongCluster // The bucket is a standby or has been handed over. The message names the bucket that accepts writes.
+	CodeWrongCluster  // The bucket is a standby or has been handed over. The message names the bucket that accepts writes.
+	CodeQuotaExceeded // The write would exceed the bucket's quota.
+
+	// CodeCount exceeds every code.
+	CodeCount
 )
 
 var codeNames = [...]string{"ok", "redirect", "unknown bucket", "no such bucket", "not found", "precondition failed",
 	"conflict", "unavailable", "outcome unknown", "overloaded", "invalid request", "access denied", "missing chunk",
-	"disk full", "already exists", "not empty", "internal error", "superseded", "wrong cluster"}
+	"disk full", "already exists", "not empty", "internal error", "superseded", "wrong cluster", "quota exceeded"}
 
 func (c Code) String() string {
 	if int(c) < len(codeNames) {
@@ -65,6 +69,7 @@ type Hints struct {
 	IsCrowded        bool            // The sender or a source has many connections.
 	MayConnect       bool            // The sender has forwarded the request, and knows of no reason against a connection to a source.
 	SilentNodes      []SilenceReport // They need not be sources of the bucket.
+	StealPercent     uint8           // The share of the recent time for which the sender's host has taken its processors, or 0 below MinStealPercent.
 }
 
 // SilenceReport names a node that one of its cellmates found silent, at most AgeMillis before the reply.
