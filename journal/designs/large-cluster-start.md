@@ -32,3 +32,7 @@ The model with 900 nodes, 20,000 buckets and a pass every 2 s made 226 splits an
 The busiest node kept 3.5 times the median load; the model has no cache nodes, and one key draws 1% of all requests.
 
 The placer may move the copy whose node the timeline is to kill. So the fault now follows that copy to its new node.
+
+## Moves that queued behind a scan
+In a rehearsal with 20,000 buckets on 60 starved local nodes, 109 of 200 `bucket move` requests timed out, for up to 53 s. Each move reads the candidates twice under one mutex. Their cache lasted 88 ms from
+the start of a scan of all configs, so by my reading of the code every queued move scanned again. The lifetime now starts at the end of the scan, and grows with the configs.

@@ -186,13 +186,21 @@ type candidateCache struct {
 	expiresAt  time.Time
 }
 
+// computeCandidateLifetime returns how long after its end a scan is reused. The part for the configs is about ten times the
+// duration of the scan. Without it, each queued move would scan again, and the queue would grow beyond their timeouts.
+func computeCandidateLifetime(nodeCount, configCount int) time.Duration {
+	const minConfigCount, lifetimePerConfig = 1000, 20 * time.Microsecond
+	return monitor.GetMaxViewAge(nodeCount) + time.Duration(max(configCount-minConfigCount, 0))*lifetimePerConfig
+}
+
 // refreshCandidates fills the cache if it has expired. The caller holds its mutex.
 func (s *Service) refreshCandidates() {
 	cache := &s.moveCandidates
-	if now := time.Now(); !now.Before(cache.expiresAt) {
+	if !time.Now().Before(cache.expiresAt) {
+		snapshot := s.placer.TakeSnapshot()
 		// A manual move must start at once, so a node that is down is left out even if that costs a zone.
-		cache.candidates = s.placer.TakeSnapshot().ListLiveCandidates()
-		cache.expiresAt = now.Add(monitor.GetMaxViewAge(len(cache.candidates)))
+		cache.candidates = snapshot.ListLiveCandidates()
+		cache.expiresAt = time.Now().Add(computeCandidateLifetime(len(cache.candidates), len(snapshot.Configs)))
 	}
 }
 
