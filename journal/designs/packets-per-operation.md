@@ -46,6 +46,7 @@ Alternating runs of `ffbbc8b0` and `c90aa759` on four cores of a busy host, with
 | cluster | packets per operation before | after | read p99 before; after, ms |
 |---|---|---|---|
 | 6 nodes of `benchmarks/run-tunneled`, free packets | 9.24, 9.27, 9.14 | 8.23, 8.17, 8.19 | 17, 18, 22; 18, 19, 18 |
+| The same with 0.5% of the packets lost | 9.15, 9.28, 9.26 | 8.15, 8.22, 8.25 | 25, 35, 26; 30, 24, 27 |
 | 3 such nodes, 100 µs per packet | 6.81, 6.89, 6.88 | 6.16, 6.24, 6.15 | 28, 25, 25; 24, 25, 25 |
 | 12 nodes on loopback, from a capture, one run | 10.6 | 9.6 | |
 | `closed-loop.toml` on 3 nodes: operations a second | 28,000, 27,700, 25,700 | 26,900, 25,700, 27,400 | 6.0, 6.2, 6.0; 6.0, 6.5, 5.9 |
