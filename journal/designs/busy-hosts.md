@@ -58,6 +58,11 @@ and their senders pause for about 6 s. With 100 reporters that is under a sixth 
 | The same with the hints of steal, at a rate of 335 | 97 / 134 | 177 / 271 |
 | A cost of steal of up to 24 ms, not 14, at 335 | 98 / 143 | 158 / 220 |
 | Coordinators avoid a cellmate with steal too; all know the true steal, at 335 | 101 / 161, against 97 / 142 | 150 / 216, against 147 / 226 |
+| A hedge waits two more budget delays while its first node is needed for a quorum, at 420 | 115 / 175 | 201 / 282 |
 | The budget's delay replaces a higher estimate | No run ended within 3 minutes, probably in a storm of hedges. | |
 
 I expected the silent node's cellmates to saturate. They gained about 10 points of CPU time at most, and the slow partitions were those whose other copies had a high steal.
+Cutovers and splits of empty buckets added little in three runs with both changes: their read p99 was 86 to 141 ms, against 81 to 128 ms before them. The policy splits the partitions of overloaded
+servers, which may explain the real 428 ms. The simulation has no backfill.
+
+**What remains.** A partition with two copies left waits for the slower one. When that was the node with 55% steal, the read p99 was 407 ms. Only a third copy would help.
