@@ -110,9 +110,9 @@ groups:
           summary: "{{ $labels.instance }} has an event from {{ $value | humanizeDuration }} ago that its webhook has not accepted."
           action: The node's log names the webhook, the bucket and the error. Repair the receiver, or change its URL with `reelstore webhook set`.
       - alert: ReelstoreQuotaNearlyReached
-        expr: max by (bucket) (reelstore_cluster_bucket_quota_ratio) > 0.9
+        expr: max(reelstore_cluster_quota_ratio) > 0.9
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."
-          action: Delete objects or noncurrent versions, or raise the limit with `reelstore bucket quota`.
+          summary: "A bucket uses {{ $value | humanizePercentage }} of its quota."
+          action: "`/metrics/cluster/buckets` names it. Delete objects or noncurrent versions, or raise the limit with `reelstore bucket quota`."

@@ -74,7 +74,10 @@ func (r *request) runRead(bucket string, access *directory.Access, read func() e
 	}
 	before, err := r.server.options.Dispatcher.GetState(r.ctx, bucket)
 	for err == nil {
-		readErr := read()
+		readErr := r.checkImportedKey(before, *access)
+		if readErr == nil {
+			readErr = read()
+		}
 		var after *routing.Config
 		switch after, err = r.server.options.Dispatcher.GetState(r.ctx, bucket); {
 		case err != nil:
@@ -84,6 +87,19 @@ func (r *request) runRead(bucket string, access *directory.Access, read func() e
 			return readErr
 		}
 		before = after
+	}
+	return err
+}
+
+// checkImportedKey keeps a read that only an object's ACL could allow from fetching its key for an import (R24). The errors and the
+// duration of that fetch would reveal that the key exists. An import copies no ACL.
+func (r *request) checkImportedKey(config *routing.Config, access directory.Access) error {
+	if config.Settings.Site.ImportID == 0 || access.Action != directory.ActionGet || r.caller.IsAuthorized(config, access) {
+		return nil
+	}
+	stored, err := r.server.options.Dispatcher.Export(r.ctx, config.Name, wire.ExportRequest{BucketID: config.GetBucketID(), Key: access.Key, IsHeadOnly: true})
+	if err == nil && !stored.Entry.IsPublic() {
+		return r.createAccessError(config.Name)
 	}
 	return err
 }

@@ -19,8 +19,8 @@ func (r *request) authenticateClient() (err error) {
 	if r.operation.isListing && r.claim.HasUnsignedQuery() {
 		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not cover the prefix", r.operation.name)
 	}
-	// Such a URL equals one for DeleteBucketEncryption, PutPublicAccessBlock and others, without their unsigned subresource.
-	if (r.operation == createBucketOperation || r.operation == deleteBucketOperation) && r.claim.HasUnsignedQuery() {
+	// Version 2 does not sign the subresources of DeleteBucketEncryption, PutBucketOwnershipControls and others, so their URLs equal each other.
+	if r.claim.HasUnsignedQuery() && (r.operation == createBucketOperation || r.operation == deleteBucketOperation || r.key == "" && r.Query.Has("ownershipControls")) {
 		return s3error.New(s3error.AccessDenied, "a URL for %s must have a signature of version 4, because version 2 does not identify the operation", r.operation.name)
 	}
 	return r.verifyClaim(sessionToken)

@@ -145,10 +145,8 @@ func (r *request) createBucket() error {
 	}
 	ctx, ignoresObjectACLs := r.beginCommand(), r.Headers.Get(ownershipHeader) == enforcedOwnership
 	for range maxCreationAttempts {
-		r.config, err = r.server.options.Admin.CreateBucket(ctx, r.bucket, r.caller.Key, isPublic)
-		if err == nil && ignoresObjectACLs {
-			err = r.setOwnership(true)
-		} else if wire.GetCode(err) == wire.CodeAlreadyExists {
+		r.config, err = r.server.options.Admin.CreateBucket(ctx, directory.Creation{Name: r.bucket, Creator: r.caller.Key, IsPublicRead: isPublic, IgnoresObjectACLs: ignoresObjectACLs})
+		if wire.GetCode(err) == wire.CodeAlreadyExists {
 			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
 				continue // A deletion has followed the attempt.
 			} else if err == nil && (r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead ||

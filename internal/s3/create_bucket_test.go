@@ -20,11 +20,11 @@ type deletingNode struct {
 	deletionCount atomic.Int64
 }
 
-func (n *deletingNode) CreateBucket(_ context.Context, name string, _ *directory.AccessKey, _ bool) (*routing.Config, error) {
+func (n *deletingNode) CreateBucket(_ context.Context, creation directory.Creation) (*routing.Config, error) {
 	if n.deletionCount.Add(-1) >= 0 {
 		return nil, wire.NewError(wire.CodeAlreadyExists, "bucket exists")
 	}
-	return &routing.Config{Name: name, Version: 1}, nil
+	return &routing.Config{Name: creation.Name, Version: 1}, nil
 }
 
 func (*deletingNode) LookupAccessKey(_ context.Context, id string) (*directory.AccessKey, error) {

@@ -63,6 +63,7 @@ type Dispatcher interface {
 	GetState(ctx context.Context, bucket string) (*routing.Config, error)
 	GetNewestState(known *routing.Config) *routing.Config
 	GetLostWriteBound(found *dispatch.Object) int64
+	Export(ctx context.Context, bucket string, request wire.ExportRequest) (*dispatch.Object, error)
 	ProbeSources(ctx context.Context, bucket string) error
 	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
 	IsVersioned(bucket string) bool
@@ -84,7 +85,7 @@ type Directory interface {
 
 // Admin is the part of *admin.Service that the gateway uses.
 type Admin interface {
-	CreateBucket(ctx context.Context, name string, creator *directory.AccessKey, isPublicRead bool) (*routing.Config, error)
+	CreateBucket(ctx context.Context, creation directory.Creation) (*routing.Config, error)
 	DeleteBucket(ctx context.Context, name string) error
 	UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error
 }

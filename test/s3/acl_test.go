@@ -13,6 +13,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 )
 
 func TestObjectACLFollowsAcknowledgedBucketACL(t *testing.T) {
@@ -92,4 +94,14 @@ func TestConcurrentCreationsWithDifferentACLsHaveOneWinner(t *testing.T) {
 		_, err := client.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: &bucket})
 		require.NoError(t, err)
 	}
+}
+
+// A second config version would need the new bucket's quorum, and leave object ACLs on until it is chosen.
+func TestOwnershipIsInFirstConfig(t *testing.T) {
+	bucket := fmt.Sprintf("bucket-%d", bucketCount.Add(1))
+	_, err := newSDKClient().CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: &bucket, ObjectOwnership: types.ObjectOwnershipBucketOwnerEnforced})
+	require.NoError(t, err)
+	shown, err := adminClient.ShowBucket(t.Context(), adminapi.ShowBucketRequest{Name: bucket})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, shown.Version)
 }

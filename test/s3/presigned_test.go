@@ -48,6 +48,7 @@ func TestV2URLDoesOnlyWhatWasSigned(t *testing.T) {
 		"attributes removed":    {"GET", "x-amz-object-attributes:ETag\n" + path, path + "?x-amz-object-attributes=ETag", "", "NotImplemented"},
 		"retention removed":     {"PUT", "x-amz-bypass-governance-retention:true\n" + path, path + "?x-amz-bypass-governance-retention=true", "other", "NotImplemented"},
 		"DeleteBucket":          {"DELETE", emptyPath + "/", emptyPath + "?", "", "AccessDenied"},
+		"ownership added":       {"DELETE", emptyPath + "/", emptyPath + "?ownershipControls", "", "AccessDenied"},
 		"CreateBucket":          {"PUT", "/not-created/", "/not-created?", "", "AccessDenied"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -40,3 +40,18 @@ func TestQuotaCountsPartsOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, native.Delete(ctx, bucket, key, nil))
 }
+
+// The version that a removal has made current has the state of that removal, which its copy must not inherit.
+func TestQuotaRefusesCopyOfPromotedVersion(t *testing.T) {
+	ctx, owner, bucket, requireSuccess := t.Context(), newSDKClient(), createBucket(t), requireSuccessOf(t)
+	setVersioning(t, bucket, types.BucketVersioningStatusEnabled)
+	putObject(t, owner, bucket, "key", []byte("promoted"))
+	removed, err := owner.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: new("key")})
+	require.NoError(t, err)
+	requireSuccess(owner.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &bucket, Key: new("key"), VersionId: removed.VersionId}))
+	for _, target := range []string{bucket, createBucket(t)} {
+		runProgram(t, binary, "bucket", "quota", target, "--bytes", "1", "--cluster", cluster.FilePath)
+		_, err = owner.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &target, Key: new("copy"), CopySource: new(bucket + "/key")})
+		require.Equal(t, "QuotaExceeded", getErrorCode(err))
+	}
+}

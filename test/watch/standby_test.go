@@ -123,10 +123,11 @@ func (c *testCluster) disturbBucket(splitKey string) error {
 	})
 }
 
-func (c *testCluster) readMetrics() (metrics string) {
+func (c *testCluster) readBucketMetrics() (metrics string) {
 	for _, node := range c.GetFile().Nodes {
-		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, node.AdminEndpoint+"/metrics", nil)
+		request, err := http.NewRequestWithContext(c.ctx, http.MethodGet, node.AdminEndpoint+"/metrics/buckets", nil)
 		require.NoError(c, err)
+		request.SetBasicAuth(c.File.AccessKey, c.File.SecretKey)
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(c, err)
 		body, err := io.ReadAll(response.Body)
@@ -158,7 +159,7 @@ func TestHandoverThroughFaultsInBothClusters(t *testing.T) {
 		&s3.PutObjectInput{Bucket: new(bucket), Key: new("refused"), Body: strings.NewReader("body")})
 	require.ErrorContains(t, err, "WrongCluster")
 	standby.waitForCheck(func() error {
-		if !strings.Contains(standby.readMetrics(), `reelstore_standby_bucket_lag_seconds{bucket="clips"}`) {
+		if !strings.Contains(standby.readBucketMetrics(), `reelstore_standby_bucket_lag_seconds{bucket="clips"}`) {
 			return errors.New("no node reports the lag")
 		}
 		return nil

@@ -220,7 +220,7 @@ func (d *Dispatcher) requestToken(ctx context.Context, bucket string, request *w
 }
 
 func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *object.Entry, options WriteOptions, deadline time.Time) (issuedToken, error) {
-	kind, size := wire.GetWriteKind(entry), entry.Size
+	kind, size := wire.GetContentKind(entry), entry.Size // A version state in entry is that of a copy's source, and is not stored.
 	if options.IsAssembled {
 		size = 0
 	}

@@ -40,7 +40,9 @@ func NewClusterCollector(getStatus func() (*adminapi.Status, error)) prometheus.
 		s.addGauge("cluster_objects", "Live objects, each counted once.", float64(status.ObjectCount))
 		s.addGauge("cluster_object_bytes", "Size of the live objects, each counted once.", float64(status.ByteCount))
 		s.addGauge("cluster_stale_request_ratio", "Fraction of recent requests that named an old config.", status.StaleShare)
+		var maxQuotaFill float64
 		for _, usage := range status.Usages {
+			maxQuotaFill = max(maxQuotaFill, usage.QuotaFill)
 			labels := prometheus.Labels{"bucket": usage.Name}
 			s.addSample(prometheus.GaugeValue, "cluster_bucket_bytes", "Size with versions and parts, for up to 300 buckets: the largest, the busiest and the fullest.",
 				float64(usage.ByteCount), labels)
@@ -48,5 +50,6 @@ func NewClusterCollector(getStatus func() (*adminapi.Status, error)) prometheus.
 			s.addSample(prometheus.GaugeValue, "cluster_bucket_request_rate", "Requests per second at a bucket's sources, over about 30 s.", usage.RequestRate, labels)
 			s.addSample(prometheus.GaugeValue, "cluster_bucket_quota_ratio", "Highest fraction of a limit that a bucket uses, or 0 without a quota.", usage.QuotaFill, labels)
 		}
+		s.addGauge("cluster_quota_ratio", "Highest fraction of a limit that any bucket uses.", maxQuotaFill)
 	})
 }

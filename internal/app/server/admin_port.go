@@ -72,14 +72,14 @@ func (s *server) newAdminHandler() *http.ServeMux {
 	mux.Handle("GET /debug/pprof/", site.RequireBasicAuth(profiles))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReadiness)
-	mux.Handle("GET /metrics", newMetricsHandler(s.requests, s.requests.Buckets.NewCollector(s.getBucketName),
+	registerMetrics(mux, site, "/metrics", s.requests, s.requests.Buckets.NewCollector(s.getBucketName),
 		metrics.NewNodeCollector(s.node, s.rpcServer, s.peerPool), metrics.NewPacketCollector(s.config.Address),
-		metrics.NewNetworkCollector(&s.traffic, s.peerPool, s.eventLoop), metrics.NewRuntimeCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})))
-	mux.Handle("GET /metrics/cluster", newMetricsHandler(metrics.NewClusterCollector(func() (*adminapi.Status, error) {
+		metrics.NewNetworkCollector(&s.traffic, s.peerPool, s.eventLoop), metrics.NewRuntimeCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registerMetrics(mux, site, "/metrics/cluster", metrics.NewClusterCollector(func() (*adminapi.Status, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), clusterScrapeTimeout)
 		defer cancel()
 		return admin.GetStatus(ctx, adminapi.StatusRequest{BucketLimit: 1, UsageLimit: measuredBucketCount})
-	})))
+	}))
 	return mux
 }
 
@@ -92,10 +92,15 @@ func (s *server) getBucketName(partitionID routing.PartitionID) string {
 	return config.Name
 }
 
-func newMetricsHandler(sources ...prometheus.Collector) http.Handler {
+// registerMetrics serves the families of sources at path. Those that name buckets are at path/buckets instead, and need an admin's key.
+func registerMetrics(mux *http.ServeMux, site *console.Console, path string, sources ...prometheus.Collector) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(sources...)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
+	newHandler := func(namesBuckets bool) http.Handler {
+		return promhttp.HandlerFor(metrics.SelectFamilies(registry, namesBuckets), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapeCount})
+	}
+	mux.Handle("GET "+path, newHandler(false))
+	mux.Handle("GET "+path+"/buckets", site.RequireBasicAuth(newHandler(true)))
 }
 
 func (s *server) lookupAdminSecret(accessKey string) (secretKey string, isAdmin bool, err error) {

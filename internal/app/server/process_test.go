@@ -169,8 +169,10 @@ func TestAdminPort(t *testing.T) {
 	writerKey, err := cluster.admin.CreateKey(t.Context(), "", map[string]adminapi.Right{adminapi.AllBuckets: adminapi.RightWrite})
 	require.NoError(t, err)
 	for _, user := range [][]string{nil, {file.AccessKey, "wrong"}, {writerKey.AccessKey, writerKey.SecretKey}} {
-		statusCode, _ := fetchURL(endpoint+"/debug/pprof/heap", user...)
-		require.Equal(t, http.StatusUnauthorized, statusCode)
+		for _, path := range []string{"/debug/pprof/heap", "/metrics/buckets", "/metrics/cluster/buckets"} {
+			statusCode, _ := fetchURL(endpoint+path, user...)
+			require.Equal(t, http.StatusUnauthorized, statusCode, path)
+		}
 	}
 	statusCode, _ := fetchURL(endpoint+"/debug/pprof/heap", file.AccessKey, file.SecretKey)
 	require.Equal(t, http.StatusOK, statusCode)
@@ -183,12 +185,12 @@ func TestAdminPort(t *testing.T) {
 	}
 	require.Contains(t, nodeMetrics, "go_sched_latencies_seconds_count")
 	require.Contains(t, clusterMetrics, `reelstore_cluster_nodes{state="up"} 3`)
-	require.Contains(t, nodeMetrics, `reelstore_bucket_latency_p99_seconds{bucket="`+bucketName+`",kind="write"}`)
-	require.Contains(t, clusterMetrics, `reelstore_cluster_bucket_bytes{bucket="`+bucketName+`"}`)
-	for line := range strings.Lines(nodeMetrics + clusterMetrics) {
-		if strings.Contains(line, bucketName) {
-			require.Regexp(t, "^reelstore_(cluster_)?bucket_", line, "only the families with a bounded number of buckets may name one")
-		}
+	require.NotContains(t, nodeMetrics+clusterMetrics, bucketName)
+	for path, expected := range map[string]string{"/metrics/buckets": `reelstore_bucket_latency_p99_seconds{bucket="` + bucketName + `",kind="write"}`,
+		"/metrics/cluster/buckets": `reelstore_cluster_bucket_bytes{bucket="` + bucketName + `"}`} {
+		_, bucketMetrics := fetchURL(endpoint+path, file.AccessKey, file.SecretKey)
+		require.Contains(t, bucketMetrics, expected)
+		require.NotRegexp(t, `(?m)^\w+ `, bucketMetrics, "a series of the open paths is repeated")
 	}
 	alerts, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)

@@ -37,9 +37,10 @@ func (c *creationCache) expireChooser() {
 	c.expiresAt = time.Time{}
 }
 
-// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right of creator to do so.
-func (s *Service) CreateBucket(ctx context.Context, name string, creator *directory.AccessKey, isPublicRead bool) (*routing.Config, error) {
-	return s.createBucketOnChosenNodes(ctx, directory.Creation{Name: name, RequestID: rand.Uint64(), Creator: creator, IsPublicRead: isPublicRead})
+// CreateBucket creates a bucket on nodes that it chooses. The caller has checked the right of creation.Creator to do so.
+func (s *Service) CreateBucket(ctx context.Context, creation directory.Creation) (*routing.Config, error) {
+	creation.RequestID = rand.Uint64()
+	return s.createBucketOnChosenNodes(ctx, creation)
 }
 
 func (s *Service) createBucketOnChosenNodes(ctx context.Context, creation directory.Creation) (*routing.Config, error) {

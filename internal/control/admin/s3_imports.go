@@ -17,7 +17,7 @@ func (s *Service) startImport(ctx context.Context, principal caller, request *ad
 	}
 	root, err := s.findRoot(ctx, principal, request.Name, directory.RightAdmin)
 	if wire.GetCode(err) == wire.CodeNoSuchBucket {
-		root, err = s.CreateBucket(ctx, request.Name, principal.key, false)
+		root, err = s.CreateBucket(ctx, directory.Creation{Name: request.Name, Creator: principal.key})
 	}
 	if err != nil {
 		return nil, err

@@ -18,8 +18,9 @@ type Creation struct {
 	Creator      *AccessKey // Nil for a holder of the cluster secret.
 	Destinations []routing.Destination
 	IsHashed     bool
-	IsPublicRead bool
 	Site         routing.Site
+	// IsPublicRead and IgnoresObjectACLs are as in routing.Settings.
+	IsPublicRead, IgnoresObjectACLs bool
 	// AvoidsDestroyedNodes makes a destination that was declared destroyed and does not answer cause a *DestinationError.
 	AvoidsDestroyedNodes bool
 }
@@ -85,7 +86,8 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 		return nil, wire.WrapInvalid(err)
 	}
 	config.OrderCreationAfter(previous)
-	config.Interval.IsHashed, config.Settings.IsPublicRead, config.Settings.Site = request.IsHashed, request.IsPublicRead, request.Site
+	config.Interval.IsHashed, config.Settings.Site = request.IsHashed, request.Site
+	config.Settings.IsPublicRead, config.Settings.IgnoresObjectACLs = request.IsPublicRead, request.IgnoresObjectACLs
 	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
 		config.Settings.CreatorKeyID = request.Creator.ID
 	}

@@ -19,7 +19,7 @@ const commitWait = 20 * time.Millisecond
 
 // computeGrowth returns what the write of request adds to its bucket. base is the entry that it replaces, or nil if that is unknown.
 func computeGrowth(config *routing.Config, request *wire.TokenRequest, base *object.Entry) (growth routing.Usage, isLimited bool) {
-	if !config.Settings.Quota.IsSet() {
+	if !config.Settings.Quota.IsSet() || request.ImportID != 0 { // Reads and deletes wait for the import of their key (R24).
 		return growth, false
 	}
 	isHidden, isProbe := object.IsHiddenKey(request.Key), request.Write == wire.WriteNothing && request.Digest == [32]byte{}
@@ -53,9 +53,10 @@ func (c *Coordinator) checkQuota(ctx context.Context, config *routing.Config, re
 	return nil
 }
 
-// checkChunkQuota ends an upload early if its bucket is full. Only the token knows the size of the object.
+// checkChunkQuota ends an upload early if its bucket is full. Only the token knows the size of the object,
+// and whether an import writes it.
 func (c *Coordinator) checkChunkQuota(ctx context.Context, config *routing.Config) error {
-	if !config.Settings.Quota.IsSet() || config.Settings.Site.Role != routing.RolePrimary {
+	if site := &config.Settings.Site; !config.Settings.Quota.IsSet() || site.Role != routing.RolePrimary || site.ImportID != 0 {
 		return nil
 	}
 	return c.checkGrowth(ctx, config, routing.Usage{ByteCount: 1})

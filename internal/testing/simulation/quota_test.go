@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -79,5 +80,19 @@ func TestQuotaCoversAllPartitions(t *testing.T) {
 			}
 			s.writeText("e", "b", "")
 		}
+	})
+}
+
+func TestQuotaBlocksNoReadOrDeleteDuringImport(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.waitForRegistration()
+		require.NoError(s.t, s.setVersioning("e", mainBucket, routing.VersioningEnabled))
+		s.setQuota(1, 1)
+		store := s.newSimulatedStore(object.ChunkSize+1, lowerKey, "deleted", testKey)
+		s.startImport(s.t)
+		s.requireContents(store.contents[lowerKey], store.contents[testKey])
+		require.NoError(s.t, s.newClientVia(time.Second).writeObject(write{bucket: mainBucket, key: "deleted"}))
+		s.requirePutCode(wire.CodeQuotaExceeded, "added", 1)
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
 	})
 }
