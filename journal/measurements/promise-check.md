@@ -448,3 +448,60 @@ and the bucket grows during the minute that follows an aborted split. Side by si
 
 A model that had written none of them ran 23 tests of `test/promises`, four rounds of `TestHandoverHistory` (43,751 operations, 57 faults), the demo (409,584 operations), 3,278 seeds with versions and 100 handover seeds.
 None showed a violation. A scripted interleaving did: [overlapping copies lose a version](../bugs/overlapping-copies-lose-version.md). The two tests of splits under faults were not completed, and lifecycle rules were only read.
+
+## Repeat on `5da1e64f` and `8014ca37`, with the later features and upgrades
+
+A model that had written none of the code made these runs, several clusters at a time on four cores of a shared machine. **None had a violation.**
+Only `test/promises` and the demo are in this repository. Every fault kept unsynced writes, and all nodes shared one clock.
+
+| Run | Faults | Counts | Copies matched after |
+|---|---|---|---|
+| All 25 tests of `test/promises`, `-rounds 2` | 108 random ones, and those at the steps of splits | 547,306 operations; 447 moves and 89 splits committed | 1.7 s |
+| A second recorder, with native and S3 clients and network partitions: single faults, a zone, mixed faults, and the system bucket down | 97 | 243,321 operations; 10,835 listings; 337 moves and 81 splits committed | 6.7 s |
+| That recorder, built with the Go client of `3f307f1`, under mixed faults | 26 | 42,944 operations; 1,983 listings | 3.8 s |
+| `demo` | its timeline | 193,859 operations; 66,127 keys read back | 0.2 s |
+
+One round of `TestPromisesHoldWhileBucketsSplitUnderFaults` took 118 s instead of 29 s, most of it in the wait for an automatic split. `8eb990bd` shortens the delay after a fault has aborted one.
+
+### The later features
+
+Two clusters of six nodes ran under kills, stops, pauses, full and one-way partitions, wipes and reboots of all nodes, with moves and splits. Days lasted 3 s, and each key had one S3 writer.
+Four runs, the first on `ffbbc8b0`, had 157 faults, 16,316 writes and 20,757 reads.
+
+| Promise | Check | Count |
+|---|---|---|
+| Every acknowledged version stays, in order; a deleted one never returns | Listings of versions, and final reads by ID | 1,354 listings; 655 deletes by ID; 1,786 reads |
+| A restore makes the earlier state current | Every key after each restore | 56 restores, 2 of them resumed |
+| An expiry is not early, spares newer writes and changed tags, and keeps the newest noncurrent versions | Every read and listing; due objects must go | 262 changes of tags; 41 expiries awaited |
+| A watch reports every last change, only writes that took effect, and no falling version | A consumer that is killed and resumes from its cursor | 2,355 events; 53 catch-ups |
+| A webhook delivers the same, signed | A receiver that fails a fifth of the requests | 3,806 events |
+| A standby's versions never fall, and a handover keeps every version | One history for both clusters; a tenth of the writes go to the wrong one | 4 handovers; 2,313 reads of the standby |
+| An import never replaces a local write or delete | Reads and writes of 600 keys, beside a slow source that truncates downloads | 2,444 writes; 5,672 reads |
+
+A server that ignores a rule's tags, omits one key from restores and omits deletes from watches had 48 violations in 30 s, for each of the three and the webhook.
+The checks of versions, standbys and imports had no such mutant. Erasure, forced promotions and racing writers of these buckets were not run.
+
+### Upgrades
+
+The builds of `c646be4`, `2fac5f8` and `3f307f1` each filled seven nodes with 781 keys, open uploads, ACLs, access keys, a move and, where possible, splits. All three upgrades followed the changelog.
+Every byte, ETag, date, listing and right matched after each step: the upgrade; a rebalance and new writes; the replacement of all three disks of a bucket in turn; a drain; and a kill of all nodes.
+The command line of `3f307f1` works on the upgraded cluster. Each earlier build refuses a directory of format 4, and leaves it unchanged.
+
+### Earlier bugs
+
+All 119 reproductions of earlier bugs on real processes pass, 102 of them unchanged.
+
+| Adaptation | Scripts |
+|---|---|
+| `force-recover` needs `--destroyed`. Without it, one of them passed and tested nothing. | 9 |
+| A node that restarts while another is down needs `confirm-disk` | 2 |
+| Internal packages have moved | 3 |
+| The behaviour is intended: a forced recovery needs the system bucket; a version 2 URL for a legal hold equals one for a put | 2 |
+| The state that the script waited for, an upload that is neither listed nor stored, no longer occurs. It now checks every interrupted Complete. | 1 |
+
+New scripts found nothing either: restores with the earlier mark, wipes of all three disks in turn just after acknowledgements, concurrent forced recoveries, destroyed nodes that return,
+and requests that were abandoned or redirected. Three [removals of rules](rule-removal-known-losses.md) were repeated, and each failed its test.
+
+At `17b4d795`, the mixed faults, the later features, the upgrade from `3f307f1`, its client and these new scripts passed again.
+
+`node remove` is refused in the first 5 s after a drained node has stopped, with a message that names no cause.
