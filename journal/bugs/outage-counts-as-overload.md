@@ -19,4 +19,7 @@ The last three events of that workload in 12 s, nine nodes and the generator on 
 | the window's fixes, one run | 0 | 161 | 544 |
 | all three | 0, 0, 0 | 1, 0, 0 | 0, 0, 0 |
 
+The whole workload with `--duration 36s` on 20 quiet cores, alternating, where the generator kept up. `ffbbc8b0` failed 3, 24 and 3 of 106,000 operations that had a quorum, and 81, 338 and 66 as overloaded.
+`880e48f3`, which has other changes too, failed none of either kind.
+
 **Tests.** `TestForwarderFailsNoReadThatStartsAfterAnOutage`, `TestLimitOfAnEarlierOverloadFailsNoBurst` and `TestRoundsThatWaitForASilentQuorumAreBounded`.

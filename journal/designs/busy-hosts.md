@@ -66,3 +66,6 @@ Cutovers and splits of empty buckets added little in three runs with both change
 servers, which may explain the real 428 ms. The simulation has no backfill.
 
 **What remains.** A partition with two copies left waits for the slower one. When that was the node with 55% steal, the read p99 was 407 ms. Only a third copy would help.
+
+The budget does not prevent [the collapse where packets are the bottleneck](../measurements/credits-and-rounds.md#where-packets-are-the-bottleneck). With 6,000 phones, three tunneled nodes on one core served
+2,000 operations a second, and none after 2 s at 2,500 (one run). A phone has too few answers to raise its delay in time.
