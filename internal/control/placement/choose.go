@@ -240,6 +240,8 @@ func chooseReplacement(nodes []*Node, config *routing.Config, from routing.NodeI
 		}
 	}
 	switch {
+	case !slices.ContainsFunc(nodes, func(node *Node) bool { return config.FindSource(node.NodeID) == nil }):
+		return nil, fmt.Errorf("%w: each node that is alive and is not draining already holds a source of bucket %s; add a node", ErrTooFewNodes, config.Name)
 	case best == nil:
 		return nil, fmt.Errorf("%w: no node that is alive, is not draining and holds no source of bucket %s has room for %d bytes; the most is %d bytes",
 			ErrTooFewNodes, config.Name, byteCount, maxSpareBytes)

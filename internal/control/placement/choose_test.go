@@ -88,6 +88,9 @@ func TestChooseReplacementKeepsTheZone(t *testing.T) {
 	nodes = nodes[:4]
 	_, err = choose()
 	require.ErrorIs(t, err, placement.ErrTooFewNodes)
+	nodes = nodes[:3]
+	_, err = choose()
+	require.ErrorContains(t, err, "add a node")
 }
 
 func TestComputeSpareBytesLeavesAReserve(t *testing.T) {

@@ -20,7 +20,7 @@ export function getNodeState(node) {
 function renderNode(node, isLabelled, peakRate) {
   const state = getNodeState(node);
   const rate = ui.getRequestRate(node);
-  const summary = `${node.source_count} copies, ${ui.formatBytes(node.byte_count)}, ${ui.formatCount(rate)}/s`;
+  const summary = `${ui.formatQuantity(node.source_count, "copy", "copies")}, ${ui.formatBytes(node.byte_count)}, ${ui.formatCount(rate)}/s`;
   return h("a", {
     class: `node ${state}`,
     href: ui.getNodeURL(node.id),
@@ -103,7 +103,7 @@ export function renderClusterPage(status) {
       ui.renderFigure("Health", ui.renderBadge(status.health), status.directory_available ? `as ${status.observed_by} sees it` : "the directory is unavailable"),
       ui.renderFigure("Nodes up", `${ui.formatCount(upNodes.length)} of ${ui.formatCount(status.nodes.length)}`, `${drainingCount} draining`),
       ui.renderFigure("Buckets", ui.formatCount(status.bucket_count),
-        `${ui.formatCount(status.partition_count)} partitions; ${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
+        `${ui.formatQuantity(status.partition_count, "partition", "partitions")}; ${ui.formatCount(status.degraded_count)} degraded, ${ui.formatCount(status.waiting_count)} waiting`),
       ui.renderFigure("Objects", ui.formatCount(status.object_count), ui.formatBytes(status.byte_count)),
       ui.renderFigure("Disk free", sumBytes("disk_free_bytes"), `of ${sumBytes("disk_total_bytes")} on the nodes that are up`),
       ui.renderFigure("Stale requests", ui.formatPercent(status.stale_share), "name an old config")),

@@ -3,6 +3,7 @@
 import { createElement as h } from "./dom.js";
 
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
+export const formatQuantity = (count, singular, plural) => `${formatCount(count)} ${count === 1 ? singular : plural}`;
 export const formatPercent = (fraction) => `${(100 * fraction).toFixed(1)}%`;
 export const formatMicros = (micros) => `${(micros / 1000).toFixed(micros < 10000 ? 2 : 0)} ms`;
 
