@@ -27,6 +27,7 @@ Each file records one decision.
 - [Forks that an earlier build has left](designs/earlier-forks.md)
 - [Full disks](designs/full-disks.md)
 - [Heartbeat sessions](designs/heartbeat-sessions.md)
+- [Hedges on busy machines](designs/busy-hosts.md)
 - [Hot buckets: cache nodes](designs/hot-buckets.md)
 - [Large objects](designs/large-objects.md)
 - [Lifecycle rules](designs/lifecycle.md)
@@ -38,16 +39,20 @@ Each file records one decision.
 - [Partitions](designs/partitions.md)
 - [Peer health and hedges](designs/peer-health.md)
 - [Placement: scatter width, the rebalance planner and load reports](designs/placement-scatter.md)
+- [Quotas and the metrics of buckets](designs/quotas.md)
 - [Ranges or hashes](designs/partitioning-scheme.md)
 - [Replication protocol](designs/replication-protocol.md)
 - [Rolling upgrades](designs/rolling-upgrades.md)
 - [Rotating the cluster secret](designs/secret-rotation.md)
 - [Several disks on one server](designs/several-disks.md)
 - [Slow sources](designs/slow-sources.md)
+- [Starting and filling a large cluster](designs/large-cluster-start.md)
 - [Storage engine](designs/storage-engine.md)
 - [Telling a copied data directory from the original](designs/copied-directories.md)
+- [Temporary credentials and public objects](designs/temporary-credentials.md)
 - [The S3 gateway](designs/s3-gateway.md)
 - [The load generator](designs/load-generator.md)
+- [The packets of an operation](designs/packets-per-operation.md)
 - [The peer exchange](designs/peer-exchange.md)
 - [The read confirmation](designs/read-confirmation.md)
 - [The redirect of a browser's overwrite](designs/browser-redirect.md)
@@ -90,6 +95,7 @@ These files record runs, profiles and test campaigns.
 - [The duration of CI](measurements/parallel-ci.md)
 - [The fault-free tail on one-core machines](measurements/tail-latency.md)
 - [The hot path](measurements/hot-path.md)
+- [The main job at full size](measurements/full-size.md)
 - [The main job on real machines](measurements/real-machines.md)
 - [Where the main job's time goes](measurements/time-table.md)
 

@@ -34,7 +34,7 @@ func newBenchCommand() *cobra.Command {
 	var bench benchFlags
 	cmd := newCommand("bench WORKLOAD.toml", "Run a workload, check every answer, and report latency per event", bench.runBench)
 	cmd.Long = cmd.Short + ".\n\nWithout --cluster, REELSTORE_CLUSTER or --s3-endpoint, bench starts a local cluster and deletes it afterwards.\n" +
-		"docs/reference/bench.md describes workload files and runs on several machines."
+		"workloads/README.md describes workload files, and docs/reference/bench.md the report and runs on several machines."
 	options, flags := &bench.options, cmd.Flags()
 	addRunFlags(cmd, options, &bench.output)
 	flags.Float64Var(&bench.scale, "scale", 1, "multiply the rate, the clients and the data by this factor")

@@ -144,3 +144,12 @@ The emulation suspends the cores independently. A host that suspends all of a ma
 
 I first expected fewer threads to help. Without the emulation, and with 120 nodes on the same six cores, `GOMAXPROCS` of 4, 2 and 1 had 11,400, 7,300 and 2,800 context
 switches a second, but a send lag p99 of 2.3, 4.3 and 31 ms (one run each).
+
+## Sizing the generator
+
+On an AMD EPYC VM with TLS on. The report says if the generator fell behind; its lag is then part of every latency.
+
+| load | generator | send lag p99 |
+|---|---|---|
+| `peak.toml` with a tenth of the objects, `--processes 4`, on 12 cores | 9.5 to 10.7 cores. It completed 265,000/s in 4 of 6 runs, and 208,000 and 227,000/s on a busy host. | 10 to 41 ms in those 4 |
+| `retry-storm.toml --processes 13 --rate 10000 --warmup 36s --no-events` (80,000 clients), on 6 cores | 2.3 cores | 0.8 ms |

@@ -1,4 +1,4 @@
-// Package spec defines, parses and validates workload files. docs/reference/bench.md describes every field.
+// Package spec defines, parses and validates workload files. workloads/README.md describes every field.
 package spec
 
 import (
