@@ -70,5 +70,7 @@ func TestDeniedReadFetchesNoKeyOfImport(t *testing.T) {
 	c.putPublicObject(bucket, "public")
 	c.requireAnonymousStatus(http.StatusOK, bucket, "public")
 	c.requireAnonymousStatus(http.StatusForbidden, bucket, "private")
+	_, err = c.runCLI("bucket", "versioning", bucket) // A new client confirms the settings.
+	require.NoError(t, err)
 	require.Zero(t, fetchCount.Load())
 }

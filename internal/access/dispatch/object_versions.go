@@ -35,7 +35,9 @@ func (d *Dispatcher) ReadState(ctx context.Context, bucket string) (*routing.Con
 // ProbeSources brings the state that a quorum has into the cache.
 func (d *Dispatcher) ProbeSources(ctx context.Context, bucket string) error {
 	const anyKey = "-"
-	if found := d.findBucket(bucket); found != nil && found.state.Load().Settings.Site.ImportID != 0 { // A get would ask the import's source.
+	if known, err := d.GetState(ctx, bucket); err != nil {
+		return err
+	} else if known.Settings.Site.ImportID != 0 { // A get would ask the import's source.
 		_, err := d.List(ctx, bucket, ListOptions{Prefix: anyKey, Limit: 1})
 		return err
 	}
