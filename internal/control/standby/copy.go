@@ -122,7 +122,14 @@ func (w *worker) retryStep(ctx context.Context, finalCode wire.Code, step func()
 // copyKey returns once a quorum of the standby holds the version of changed or a higher one, or ctx has ended.
 func (w *worker) copyKey(ctx context.Context, changed wire.ListItem) {
 	_ = w.retryStep(ctx, wire.CodeOK, func() error {
-		return wrapError(w.tryCopyOnce(ctx, &changed), fmt.Sprintf("copy key %q", getObjectKey(changed.Key)))
+		err := errRowRemoved
+		if changed.Version != object.MaxVersion {
+			err = w.tryCopyOnce(ctx, &changed)
+		}
+		if errors.Is(err, errRowRemoved) {
+			err = w.removeRowAfterHead(ctx, changed.Key)
+		}
+		return wrapError(err, fmt.Sprintf("copy key %q", getObjectKey(changed.Key)))
 	})
 }
 
@@ -132,6 +139,7 @@ func (w *worker) tryCopyOnce(ctx context.Context, changed *wire.ListItem) error 
 	return err
 }
 
+// tryCopyKey copies the origin's current entry of the key of changed. For the tombstone of an archive row it returns errRowRemoved.
 func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 	local, bucket := w.service.options.Dispatcher, w.getRoot().Name
 	if changed.Size >= minCheckedSize {
@@ -158,6 +166,8 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 	entry := &found.Entry
 	if entry.Version.IsZero() { // A forced recovery has lost the key, which the watch reports next.
 		return nil
+	} else if entry.Version == object.MaxVersion {
+		return errRowRemoved
 	}
 	if !entry.IsInline() {
 		releaseBytes() // The chunks may wait for the same bytes.
@@ -169,7 +179,7 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 		}
 	}
 	if isVersionedHead(entry) { // An outage in this step does not restart a large object either.
-		if err := w.retryStep(ctx, wire.CodeOK, func() error {
+		if err := w.retryStep(ctx, wire.CodeSuperseded, func() error {
 			return wrapError(w.storePrecedingRows(ctx, bucket, entry), fmt.Sprintf("copy the versions of key %q", entry.Key))
 		}); err != nil {
 			return err

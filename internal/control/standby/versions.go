@@ -2,6 +2,7 @@ package standby
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,8 @@ const (
 	rowConcurrency = 64
 	maxRowLimit    = 1000
 )
+
+var errRowRemoved = errors.New("the origin has removed the archive row")
 
 // adoptVersioning gives the standby the versioning that the origin had in its latest reply.
 func (w *worker) adoptVersioning(ctx context.Context) error {
@@ -50,6 +53,7 @@ func isVersionedHead(entry *object.Entry) bool {
 // much later, and a forced promotion would then lose versions that the standby has reported as copied.
 //
 // Every stored head has passed this step. So the result does not depend on which head it replaces, and concurrent copies need no order.
+// CodeSuperseded means that the origin no longer has the rows of head, so that only a later head can be copied.
 func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *object.Entry) error {
 	if !w.getRoot().Settings.IsVersioned() { // The origin has enabled it since the watch's batch.
 		if err := w.adoptVersioning(ctx); err != nil {
@@ -73,7 +77,41 @@ func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *ob
 	if err != nil || !next.HasOlder && head.Version == consensus.ComputeSuccessor(origin, head.Key, held.Entry.Version) {
 		return err
 	}
-	return w.copySkippedRows(ctx, bucket, head, held.Entry.Version)
+	if err := w.copySkippedRows(ctx, bucket, head, held.Entry.Version); err != nil || next.NullID.IsZero() {
+		return err
+	}
+	latest, err := w.readOriginEntry(ctx, head.Key)
+	if state := latest.GetVersionState(); err == nil && state.NullID != next.NullID && state.ID != next.NullID {
+		return wire.NewError(wire.CodeSuperseded, "the origin has replaced the null version during the copy")
+	}
+	return wrapError(err, "read from the origin")
+}
+
+// removeRowAfterHead copies the origin's current head, and then stores the tombstone of the archive row with rowKey. A put removes
+// the null version that it replaces (A4), so a forced promotion between the two in the other order would keep neither version.
+func (w *worker) removeRowAfterHead(ctx context.Context, rowKey string) error {
+	head, err := w.readOriginEntry(ctx, getObjectKey(rowKey))
+	if err != nil {
+		return wrapError(err, "read from the origin")
+	}
+	held, err := w.readStandbyEntry(ctx, getObjectKey(rowKey))
+	if err != nil {
+		return wrapError(err, "read from the standby")
+	}
+	if held.Version.IsBelow(head.Version) {
+		if err := w.tryCopyOnce(ctx, new(wire.NewChange(head).ListItem)); err != nil {
+			return err
+		}
+	}
+	return w.removeRow(ctx, rowKey)
+}
+
+func (w *worker) removeRow(ctx context.Context, rowKey string) error {
+	err := w.importEntry(ctx, w.getRoot().Name, &object.Entry{Key: rowKey, Version: object.MaxVersion, IsTombstone: true}, nil)
+	if err == nil {
+		w.countCopy(1, 0)
+	}
+	return err
 }
 
 // copySkippedRows copies the rows that the origin's heads between heldVersion and head have added, changed or removed.
@@ -98,16 +136,26 @@ func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *objec
 	if err != nil {
 		return wrapError(err, "list the standby's versions")
 	}
-	for key := range heldRows {
-		if _, isLive := originRows[key]; !isLive {
-			originRows[key] = wire.ListItem{Key: key, Version: object.MaxVersion} // Its tombstone.
+	// The tombstone of any other row waits for removeRowAfterHead, since head itself decides whether that row is a version (A4).
+	currentID := head.GetVersionState().ID
+	needsTombstone := func(row *wire.ListItem) bool { return !row.VersionState.IsNull && row.VersionState.ID != currentID }
+	for key, row := range heldRows {
+		if _, isLive := originRows[key]; !isLive && needsTombstone(&row) {
+			originRows[key] = wire.ListItem{Key: key, Version: object.MaxVersion, VersionState: row.VersionState} // Its tombstone.
 		}
 	}
 	var copies errgroup.Group
 	copies.SetLimit(rowConcurrency)
 	for key, row := range originRows {
 		if heldRows[key].Version.IsBelow(row.Version) {
-			copies.Go(func() error { return w.tryCopyOnce(ctx, &row) })
+			copies.Go(func() error {
+				if err := w.tryCopyOnce(ctx, &row); !errors.Is(err, errRowRemoved) {
+					return err
+				} else if needsTombstone(&row) {
+					return w.removeRow(ctx, key)
+				}
+				return nil
+			})
 		}
 	}
 	return copies.Wait()
