@@ -25,4 +25,4 @@ The delete of a version writes the head, and then the row's tombstone. If its co
 | A sweep of all archive rows | Not built. It scans every versioned bucket for a rare event, and adds its period to the deadline. |
 | **Each source stores the tombstone in the transaction of the head** | The tombstone is a function of the head, so all sources agree. `TestRemovedVersionLeavesEveryCopyWithoutLaterWrite` fails without it. |
 
-One row can still stay. A put with a token from before versioning may win after another token has archived its base. No head names that null row, and only a listing of the key's versions removes it.
+The row of a version that a put from before versioning replaces has [a rule of its own](../bugs/replaced-null-row-stays.md).

@@ -114,13 +114,13 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	}
 	transaction.SelectReservation(sourceID, key)
 	held, err := transaction.GetEntry(sourceID, entry.Key)
-	if err == nil {
-		err = storeRemovalTombstone(transaction, sourceID, entry, held.Version)
-	}
 	if err != nil {
 		return err
 	}
 	values := transaction.GetAccepted(sourceID, entry.Key)
+	if err := r.storeRowTombstones(transaction, sourceID, entry, &held.Entry, values); err != nil {
+		return err
+	}
 	switch isApplied, err := transaction.PutEntry(sourceID, entry, item.Body); {
 	case err != nil:
 		return err

@@ -23,10 +23,33 @@ func createRemovalTombstone(entry *object.Entry) *object.Entry {
 	return nil
 }
 
-// storeRemovalTombstone precedes the write of entry, which is chosen, over heldVersion.
-func storeRemovalTombstone(transaction *storage.Transaction, sourceID routing.SourceID, entry *object.Entry, heldVersion object.Version) (err error) {
-	if tombstone := createRemovalTombstone(entry); tombstone != nil && heldVersion.IsBelow(entry.Version) {
+// createReplacementTombstone returns the tombstone of the archive row of held, if a write from before versioning has replaced that
+// null version, or nil. A competing token may have archived it (A2), and no head names that row. values are the key's accepted
+// values. If entry closes the instance of one, R7 has chosen entry, so no later head can admit a row that is obsolete under it.
+func createReplacementTombstone(entry, held *object.Entry, values []*storage.Accepted) *object.Entry {
+	if !slices.ContainsFunc(values, func(value *storage.Accepted) bool {
+		return value.Base.IsBelow(entry.Version) && value.GetHiddenEntry().GetAttribute(object.VersionStateAttribute) == ""
+	}) {
+		return nil
+	}
+	if replaced, next := held.GetVersionState(), entry.GetVersionState(); replaced.IsNull && next.IsObsolete(&replaced) {
+		return object.CreateArchiveTombstone(entry.Key, replaced.ID)
+	}
+	return nil
+}
+
+// storeRowTombstones precedes the write of entry, which is chosen, over held.
+func (r *Replica) storeRowTombstones(transaction *storage.Transaction, sourceID routing.SourceID, entry, held *object.Entry, values []*storage.Accepted) (err error) {
+	if !held.Version.IsBelow(entry.Version) {
+		return nil
+	}
+	if tombstone := createRemovalTombstone(entry); tombstone != nil {
 		_, err = transaction.PutEntry(sourceID, tombstone, nil)
+	}
+	if err == nil && r.pending.Config.Settings.IsVersioned() && !object.IsHiddenKey(entry.Key) {
+		if tombstone := createReplacementTombstone(entry, held, values); tombstone != nil {
+			_, err = transaction.PutEntry(sourceID, tombstone, nil)
+		}
 	}
 	return err
 }

@@ -200,28 +200,47 @@ func TestRemovedVersionLeavesEveryCopyWithoutLaterWrite(t *testing.T) {
 	}
 }
 
+// No head names the row of the replaced version, which would keep its bytes beyond the erasure deadline.
 func TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.addVersion(s.newPut(testKey))
-		var earlyID object.Version
-		put := s.network.holdMessages(matchRequests(wire.MethodPut))
-		waitForEarly := startCall(func() (err error) {
-			earlyID, err = s.newVersionClient("a").addVersion(s.newPut(testKey))
-			return err
+	for name, prepare := range map[string]func(s *scenario, base object.Version){
+		"plain base": func(*scenario, object.Version) {},
+		"tagged base": func(s *scenario, base object.Version) {
+			require.NoError(s.t, s.newVersionClient().tagVersion(testKey, base, "kept=false"))
+		},
+		"lost commit notices": func(s *scenario, _ object.Version) {
+			time.Sleep(commitTime)
+			s.network.dropMessages(matchRequests(wire.MethodCommit))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				prepare(s, s.addVersion(s.newPut(testKey)))
+				var earlyID object.Version
+				put := s.network.holdMessages(matchRequests(wire.MethodPut))
+				waitForEarly := startCall(func() (err error) {
+					earlyID, err = s.newVersionClient("a").addVersion(s.newPut(testKey))
+					return err
+				})
+				s.waitForCapture(put)
+				put.stopCapturing()
+				s.changeVersioning(routing.VersioningEnabled)
+				late := s.newPut(testKey)
+				late.delay = time.Second
+				time.AfterFunc(late.delay/2, func() {
+					assert.Equal(t, 1, s.countArchiveRows("b"), "rows before the early put")
+					put.releaseMessages()
+				})
+				lateID := s.addVersion(late, "b")
+				require.NoError(t, waitForEarly())
+				for _, name := range []string{"a", "b", "c"} {
+					s.waitForCondition("the replaced version's row has left "+name, func() bool { return s.countArchiveRows(name) == 1 })
+				}
+				s.requireVersions(lateID, earlyID)
+				s.healCluster()
+				require.Equal(t, 1, s.countArchiveRows("b"))
+			})
 		})
-		s.waitForCapture(put)
-		put.stopCapturing()
-		s.changeVersioning(routing.VersioningEnabled)
-		late := s.newPut(testKey)
-		late.delay = time.Second
-		time.AfterFunc(late.delay/2, put.releaseMessages)
-		lateID := s.addVersion(late, "b")
-		require.NoError(t, waitForEarly())
-		require.Equal(t, 2, s.countArchiveRows("b"))
-		s.requireVersions(lateID, earlyID)
-		s.healCluster()
-		require.Equal(t, 1, s.countArchiveRows("b"), "rows after the listing has passed the replaced null version")
-	})
+	}
 }
 
 func TestSuspendedWriteReplacesOnlyTheNullVersion(t *testing.T) {
