@@ -9,3 +9,5 @@
 | **A source removes it when it closes the instance of an accepted value without a version state** | Chosen. The closing head is chosen, so the rule of listings decides whether the row is obsolete. That also holds if the source skips the put's own head. |
 
 The quorum that accepts the put shares a source with the quorum that holds its base, and the feed spreads that source's tombstone. `TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived` fails without the fix.
+
+The first attempt left copies unequal in about 1 of 100 seeded runs with versioning. A source that derived the tombstone during an import recorded it as a row of that import's origin, so its feed omitted it.

@@ -67,7 +67,8 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 				return err
 			}
 		}
-		if lastSequence := transaction.GetLastSequence(); origin.SourceID != 0 && lastSequence+1-firstSequence >= minOriginRows {
+		firstSequence = max(firstSequence, r.ownRowSequence+1)
+		if lastSequence := transaction.GetLastSequence(); origin.SourceID != 0 && lastSequence+1 >= firstSequence+minOriginRows {
 			transaction.OnCommit(func() { r.registry.origins.addOrigin(importOrigin{firstSequence, lastSequence, origin}) })
 		}
 		transaction.OnCommit(r.markChanged)

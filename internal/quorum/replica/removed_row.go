@@ -49,6 +49,7 @@ func (r *Replica) storeRowTombstones(transaction *storage.Transaction, sourceID 
 	if err == nil && r.pending.Config.Settings.IsVersioned() && !object.IsHiddenKey(entry.Key) {
 		if tombstone := createReplacementTombstone(entry, held, values); tombstone != nil {
 			_, err = transaction.PutEntry(sourceID, tombstone, nil)
+			r.ownRowSequence = transaction.GetLastSequence()
 		}
 	}
 	return err

@@ -22,8 +22,10 @@ type Replica struct {
 	pendingSourceID atomic.Uint64 // That of pending.
 	fencedVersion   atomic.Uint64 // See fenceVotes.
 
-	// Guarded by the store's append lock, so it changes in log order.
+	// Guarded by the store's append lock, so they change in log order.
 	pending *state
+	// ownRowSequence is that of the last row that this source has derived itself, and that the origin of an import may lack.
+	ownRowSequence uint64
 
 	imported                        importedSet
 	pushedChunks                    pushCounts
