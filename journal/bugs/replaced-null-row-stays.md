@@ -10,4 +10,4 @@
 
 The quorum that accepts the put shares a source with the quorum that holds its base, and the feed spreads that source's tombstone. `TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived` fails without the fix.
 
-The first attempt left copies unequal in about 1 of 100 seeded runs with versioning. A source that derived the tombstone during an import recorded it as a row of that import's origin, so its feed omitted it.
+The first attempt left copies unequal in 5 of about 270 seeded runs with versioning. A source that derived the tombstone during an import recorded it as a row of that import's origin, so its feed omitted it.
