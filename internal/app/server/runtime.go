@@ -27,13 +27,13 @@ const (
 	// The memory limit leaves the heap at least minGarbagePercent of the memory that the collector scans to grow by. A limit
 	// that live data has reached frees nothing, and makes the collector run continuously.
 	minGarbagePercent = 20
-	// From minHugePageCacheBytes on, huge pages gain more than they cost even with one processor.
+	// minHugePageCacheBytes is the cache size from which huge pages gain more than they cost (journal/measurements/hot-path.md).
 	minHugePageCacheBytes = 1 << 30
 )
 
 // ConfigureGarbageCollector sets the collector's process-wide parameters, except those that GOGC or GOMEMLIMIT set.
 func ConfigureGarbageCollector(config *Config) {
-	if shouldUseHugePages(config.CacheSize, runtime.GOMAXPROCS(0)) {
+	if config.CacheSize >= minHugePageCacheBytes {
 		requestHugePages(int64(config.CacheSize) + memoryHeadroom)
 	}
 	if os.Getenv("GOGC") == "" {
@@ -43,12 +43,6 @@ func ConfigureGarbageCollector(config *Config) {
 		limitBytes := config.computeMemoryLimit()
 		runAfterEachCollection(context.Background(), func() { debug.SetMemoryLimit(max(limitBytes, computeMinMemoryLimit())) })
 	}
-}
-
-// shouldUseHugePages leaves out a node with a small cache, which is meant to save memory, and one whose only processor would
-// stall while the kernel clears a page (journal/measurements/hot-path.md).
-func shouldUseHugePages(cacheSize ByteSize, processorCount int) bool {
-	return cacheSize >= minHugePageCacheBytes || cacheSize >= DefaultCacheSize && processorCount > 1
 }
 
 // computeMemoryLimit returns what the Go runtime may use.
