@@ -67,7 +67,8 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 				return err
 			}
 		}
-		if lastSequence := transaction.GetLastSequence(); origin.SourceID != 0 && lastSequence+1-firstSequence >= minOriginRows {
+		firstSequence = max(firstSequence, r.ownRowSequence+1)
+		if lastSequence := transaction.GetLastSequence(); origin.SourceID != 0 && lastSequence+1 >= firstSequence+minOriginRows {
 			transaction.OnCommit(func() { r.registry.origins.addOrigin(importOrigin{firstSequence, lastSequence, origin}) })
 		}
 		transaction.OnCommit(r.markChanged)
@@ -114,13 +115,13 @@ func (r *Replica) applyItem(transaction *storage.Transaction, sourceID routing.S
 	}
 	transaction.SelectReservation(sourceID, key)
 	held, err := transaction.GetEntry(sourceID, entry.Key)
-	if err == nil {
-		err = storeRemovalTombstone(transaction, sourceID, entry, held.Version)
-	}
 	if err != nil {
 		return err
 	}
 	values := transaction.GetAccepted(sourceID, entry.Key)
+	if err := r.storeRowTombstones(transaction, sourceID, entry, &held.Entry, values); err != nil {
+		return err
+	}
 	switch isApplied, err := transaction.PutEntry(sourceID, entry, item.Body); {
 	case err != nil:
 		return err
