@@ -140,7 +140,6 @@ func (t *Transaction) putChecksummedRow(o *operation, body []byte, computed *obj
 		o.Keyspace = o.Sequence
 	}
 	t.countImportedBody(body)
-	t.group.alignBody(len(body))
 	t.appendOperation(o, body, previous)
 	return t.err == nil, t.err
 }

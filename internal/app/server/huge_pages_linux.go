@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/reelhouse/reelstore/internal/base/hugepage"
+	"golang.org/x/sys/unix"
 )
 
 // requestHugePages asks for transparent huge pages on the first byteCount bytes of the heap, which most distributions
@@ -15,7 +15,7 @@ func requestHugePages(byteCount int64) {
 	var regions [][]byte
 	for range byteCount / regionSize {
 		region := make([]byte, regionSize)
-		hugepage.Request(region)
+		_ = unix.Madvise(region, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses, which is harmless.
 		regions = append(regions, region)
 	}
 	runtime.KeepAlive(regions)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/base/hugepage"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -64,9 +63,7 @@ func (c *chunk) allocateData(size int64) []byte {
 	if getAllocatedSize(size) < object.ChunkSize {
 		return make([]byte, size)
 	}
-	data := c.buffer.Allocate(object.ChunkSize)[:size]
-	hugepage.Request(data) // The local disk reads the chunk from here.
-	return data
+	return c.buffer.Allocate(object.ChunkSize)[:size]
 }
 
 // readData reads up to capacity bytes of body. Unless they may be inline, it checksums them in steps, as they arrive.

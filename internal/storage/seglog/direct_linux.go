@@ -7,17 +7,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/reelhouse/reelstore/internal/base/hugepage"
 )
 
 // directFile is a segment file that is open with O_DIRECT.
 type directFile struct {
 	*os.File
-	vectors []unix.Iovec // On the heap, so that their address is stable during a system call.
+	vector unix.Iovec // On the heap, so that its address is stable during a system call.
 }
 
-func openDirectFile(path string) (vectorWriter, error) {
+func openDirectFile(path string) (writerAtCloser, error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
 	if err != nil {
 		return nil, err
@@ -29,45 +27,31 @@ func openDirectReader(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
 }
 
-// WriteVectorsAt releases the processor while the disk works.
-func (f *directFile) WriteVectorsAt(vectors [][]byte, offset int64) (size int64, err error) {
-	defer func() { clear(f.vectors) }()
-	for {
-		if f.selectUnwritten(vectors, size); len(f.vectors) == 0 {
-			return size, nil
-		}
-		// The kernel accesses only f.vectors and the bytes of vectors. Offsets within a segment fit the low word.
-		count, errno := invokeBlocking(unix.SYS_PWRITEV, f.Fd(), uintptr(unsafe.Pointer(&f.vectors[0])), uintptr(len(f.vectors)), uintptr(offset+size))
+// WriteAt releases the processor while the disk works.
+func (f *directFile) WriteAt(data []byte, offset int64) (total int, err error) {
+	for total < len(data) {
+		f.vector.Base = &data[total]
+		f.vector.SetLen(len(data) - total)
+		// The kernel accesses only f.vector and the bytes of data. Offsets within a segment fit the low word.
+		count, errno := invokeBlocking(unix.SYS_PWRITEV, f.Fd(), uintptr(unsafe.Pointer(&f.vector)), 1, uintptr(offset)+uintptr(total))
 		switch {
 		case errno == syscall.EINTR:
 		case errno != 0:
-			return size, errno
+			return total, errno
 		case count == 0:
-			return size, io.ErrShortWrite
+			return total, io.ErrShortWrite
 		default:
-			size += int64(count)
+			total += int(count)
 		}
 	}
-}
-
-// selectUnwritten sets f.vectors to at most maxVectorCount pieces of vectors that follow their first writtenSize bytes.
-func (f *directFile) selectUnwritten(vectors [][]byte, writtenSize int64) {
-	clear(f.vectors)
-	f.vectors = f.vectors[:0]
-	for _, data := range vectors {
-		skipped := min(writtenSize, int64(len(data)))
-		if data, writtenSize = data[skipped:], writtenSize-skipped; len(data) > 0 && len(f.vectors) < maxVectorCount {
-			vector := unix.Iovec{Base: &data[0]}
-			vector.SetLen(len(data))
-			f.vectors = append(f.vectors, vector)
-		}
-	}
+	return total, nil
 }
 
 // allocateAligned returns size bytes that start at a huge page, which the kernel pins and submits in one piece.
 func allocateAligned(size int) []byte {
-	buffer := make([]byte, size+hugepage.Size)
-	buffer = buffer[-uintptr(unsafe.Pointer(&buffer[0]))%hugepage.Size:][:size:size]
-	hugepage.Request(buffer)
+	const hugePageSize = 2 << 20
+	buffer := make([]byte, size+hugePageSize)
+	buffer = buffer[-uintptr(unsafe.Pointer(&buffer[0]))%hugePageSize:][:size:size]
+	_ = unix.Madvise(buffer, unix.MADV_HUGEPAGE) // Only speed depends on it.
 	return buffer
 }

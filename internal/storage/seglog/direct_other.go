@@ -9,6 +9,6 @@ import (
 
 func openDirectReader(string) (*os.File, error) { return nil, errors.ErrUnsupported }
 
-func openDirectFile(string) (vectorWriter, error) { return nil, errors.ErrUnsupported }
+func openDirectFile(string) (writerAtCloser, error) { return nil, errors.ErrUnsupported }
 
 func allocateAligned(size int) []byte { return make([]byte, size) }

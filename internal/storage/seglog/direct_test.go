@@ -3,10 +3,8 @@ package seglog
 import (
 	"bytes"
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"testing"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -36,16 +34,11 @@ func newDiskFixture(t *testing.T) *diskFixture {
 }
 
 func (f *diskFixture) appendFrame(bodySize int) error {
-	body := make([]byte, bodySize)
+	body, metadata := make([]byte, bodySize), []byte("metadata")
 	_, _ = rand.NewChaCha8([32]byte{byte(len(f.frames))}).Read(body)
-	return f.appendParts(Header{Position: f.position, BodyLength: uint32(bodySize)}, [][]byte{body})
-}
-
-func (f *diskFixture) appendParts(header Header, parts [][]byte) error {
-	body, metadata := slices.Concat(parts...), []byte("metadata")
-	header.MetadataLength = uint32(len(metadata))
+	header := Header{Position: f.position, BodyLength: uint32(bodySize), MetadataLength: uint32(len(metadata))}
 	f.frames, f.bodies, f.position = append(f.frames, Frame{Header: header, Metadata: metadata}), append(f.bodies, body), header.GetNextPosition()
-	return f.writer.Append(&header, parts, metadata)
+	return f.writer.Append(&header, [][]byte{body}, metadata)
 }
 
 func (f *diskFixture) verifyFrames(t *testing.T) {
@@ -69,8 +62,8 @@ func TestDirectAndBufferedFramesInterleave(t *testing.T) {
 
 type failingFile struct{ err error }
 
-func (f failingFile) WriteVectorsAt([][]byte, int64) (int64, error) { return 0, f.err }
-func (failingFile) Close() error                                    { return nil }
+func (f failingFile) WriteAt([]byte, int64) (int, error) { return 0, f.err }
+func (failingFile) Close() error                         { return nil }
 
 func TestRejectedAlignmentFallsBackToPageCache(t *testing.T) {
 	f := newDiskFixture(t)
@@ -84,46 +77,4 @@ func TestDirectWriteErrorFailsAppend(t *testing.T) {
 	f := newDiskFixture(t)
 	f.writer.direct.file = failingFile{syscall.EIO}
 	require.ErrorIs(t, f.appendFrame(object.ChunkSize), syscall.EIO)
-}
-
-// recordingFile records the first byte of each vector that reaches the disk.
-type recordingFile struct {
-	vectorWriter
-	starts map[*byte]bool
-}
-
-func (f recordingFile) WriteVectorsAt(vectors [][]byte, offset int64) (int64, error) {
-	for _, vector := range vectors {
-		f.starts[unsafe.SliceData(vector)] = true
-	}
-	return f.vectorWriter.WriteVectorsAt(vectors, offset)
-}
-
-func TestAlignedBodiesAreWrittenWithoutCopy(t *testing.T) {
-	f := newDiskFixture(t)
-	if !f.writer.prepareDirectWrite(1) || directAlignment != minDirectAlignment {
-		t.Skip("the filesystem has no direct writes with an alignment of 4 KiB")
-	}
-	file := recordingFile{f.writer.direct.file, map[*byte]bool{}}
-	f.writer.direct.file = file
-	random := rand.NewChaCha8([32]byte{})
-	for range 2 { // The second frame starts within a block.
-		header := Header{Position: f.position}
-		var parts, alignedBodies [][]byte
-		for _, body := range []struct{ size, memoryOffset int }{{object.ChunkSize, 0}, {object.ChunkSize, 0}, {400_001, 0}, {100, 0},
-			{stagingSize + 5, 1}, {object.ChunkSize, 0}} {
-			data := allocateAligned(body.memoryOffset + body.size)[body.memoryOffset:]
-			_, _ = random.Read(data)
-			padding := GetPadding(header.GetBodyEnd(), body.size)
-			parts, header.BodyLength = append(parts, padding, data), header.BodyLength+uint32(len(padding)+body.size)
-			if body.memoryOffset == 0 && body.size > object.MaxInlineSize {
-				alignedBodies = append(alignedBodies, data)
-			}
-		}
-		require.NoError(t, f.appendParts(header, parts))
-		f.verifyFrames(t)
-		for index, body := range alignedBodies {
-			require.True(t, file.starts[&body[0]], "aligned body %d was copied", index)
-		}
-	}
 }

@@ -4,8 +4,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-
-	"github.com/reelhouse/reelstore/internal/base/hugepage"
 )
 
 const (
@@ -65,9 +63,7 @@ func allocatePayload(p *prefix) (payload []byte, buffer *[]byte) {
 	end := start + p.getPayloadSize()
 	if pool := getPayloadPool(end); pool != nil {
 		buffer = pool.get()
-		if payload = (*buffer)[start:end:end]; isChunkSize(p.bodySize) {
-			hugepage.Request(payload) // The disk reads the chunk from here, and needs a descriptor for each page.
-		}
+		payload = (*buffer)[start:end:end]
 	}
 	return payload, buffer
 }

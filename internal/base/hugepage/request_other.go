@@ -1,6 +1,0 @@
-//go:build !linux
-
-package hugepage
-
-// Request does nothing.
-func Request([]byte) {}
