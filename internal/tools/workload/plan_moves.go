@@ -67,7 +67,10 @@ func (p *planner) planPartitionMoves(event *plannedEvent, partitions []*partitio
 		move.from = cmp.Or(event.node, crashedSources[target], p.selectBest(sources, func(node *clusterfile.Node) float64 {
 			// Moving the newest copy again could restore the first config's nodes, and so end the staleness of its clients.
 			isNewest := move.previous != nil && move.previous.to == node.ID
-			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone) + 3*convertBool(!isNewest) + scoreIdleness(node)
+			// Clients avoid the copy outside the cell, so the stale ones might never write to it.
+			config := target.configs.getNewest()
+			isInCell := config != nil && config.SelectCellSources().Contains(config.FindIndex(routing.NodeID(node.ID)))
+			return convertBool(!p.isSpared[node.ID]) + convertBool(node.Zone != p.faultZone) + 3*convertBool(!isNewest) + scoreIdleness(node) + convertBool(isInCell)/100
 		}))
 		if delete(crashedSources, target); !slices.Contains(sources, move.from) {
 			continue
