@@ -4,8 +4,28 @@
 Processes on one machine show flat message counts, but neither those delays nor the hosts' stalls. 270 servers are the smallest size for which the tail has a requirement.
 
 **Answer.** The tail is not flat: all requests had a p99 of 131 / 239 ms, against 82 / 148 ms on 54 servers with similar steal. `3f307f1` had 64 / 170 ms on 270 other machines, whose steal is unknown,
-so this run shows no gain over it, and cannot rule out a loss. Every promise held. [Scale](../../docs/reference/scale.md#270-servers) has the method and the events.
-This is 30% of the full size. The budget for machines pays for one run at full size, which is kept for the final code.
+so this run shows no gain over it, and cannot rule out a loss. Every promise held. [Scale](../../docs/reference/scale.md#setup) has the method.
+This is 30% of the full size. [A later run](full-size.md) had 450 servers.
+
+## The run and its events
+
+One run of `15e82269` with `--scale 0.3 --warmup 70s --duration 120s` and 30 four-core generators: 18 million objects, 24,000 clients and 79,500 operations a second.
+**`bench` does not count it:** the generators' send lag had a p99 of 10.3 ms, and the limit is 10 ms. The preload used `--split-early`, and the thumbnails had 81 partitions.
+
+![Latency, throughput and events on 270 servers](main-job-270.svg)
+
+| event | duration | affected read / write p99 | unaffected | affected success | longest stall of a native client |
+|---|---|---|---|---|---|
+| whole run, all requests | 120 s | 131 / 239 ms | | 99.999% | 2.4 s |
+| 61 buckets move | 96 s | 106 / 195 ms | 128 / 239 ms | 100% | 370 ms |
+| three servers drained | 74 s | 143 / 287 ms | 131 / 247 ms | 100% | 364 ms |
+| 900,000 thumbnails move | 11.8 s | 162 / 340 ms | 146 / 297 ms | 100% | 407 ms |
+| backfill source killed at 51% | 5.7 s | 281 / 696 ms | 139 / 283 ms | 100% | 1.1 s |
+| busiest server silent | 24 s | 197 / 506 ms | 136 / 259 ms | 100% | 1.1 s |
+| hottest bucket moves | 11.4 s | 217 / 251 ms | 130 / 246 ms | 100% | 739 ms |
+| a split by the policy | | 428 / 358 ms | | 99.997% | 1.5 s, of any client |
+
+18,698,275 written keys read back, and the copies matched within 2.9 s. 19,269 writes of stale clients reached outgoing copies after backfill, and were redirected.
 
 ## What stands in the way
 
