@@ -243,6 +243,23 @@ func TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived(t *testing.T) {
 	}
 }
 
+// A4. The row is stored directly, because the sources delete it when they see the write that replaces its version.
+func TestListingOmitsAndDeletesNullRowThatNoHeadNames(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		replaced, null := s.addVersion(s.newPut(testKey)), s.addVersion(s.newPut(testKey))
+		s.changeVersioning(routing.VersioningEnabled)
+		current := s.addVersion(s.newPut(testKey))
+		row := object.CreateArchiveRow(&object.Entry{Key: testKey, Version: replaced})
+		for _, name := range []string{"a", "b", "c"} {
+			require.NoError(t, s.getReplica(name).Apply(s.getConfig().Version, replica.Item{Entry: row}))
+		}
+		require.Equal(t, 2, s.countArchiveRows("b"))
+		s.requireVersions(current, null)
+		s.healCluster()
+		require.Equal(t, 1, s.countArchiveRows("b"), "rows after the listing has passed the replaced null version")
+	})
+}
+
 func TestSuspendedWriteReplacesOnlyTheNullVersion(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.addVersion(s.newPut(testKey))
