@@ -19,7 +19,7 @@ erases a PUT that is acknowledged in between. A promise per key makes the source
 The model, extended by closed instances and by the acknowledgement above the first token, found no violation in 3 million schedules.
 
 **Cost.** An S3 write takes three fsync rounds instead of one, and stores an inline body twice. Small S3 uploads fell from 10,300 to 4,030 a second,
-and from 3,420 to 796 on one key ([setup](../../docs/reference/performance.md#cost-of-ordered-writes)). 1,024 clients overwrote one key without a failure, with a p99 of 1.2 s.
+and from 3,420 to 796 on one key ([setup](../measurements/earlier-single-machine-runs.md#cost-of-ordered-writes)). 1,024 clients overwrote one key without a failure, with a p99 of 1.2 s.
 Until compaction, the log holds about twice the live bytes of such objects, so a burst on a small disk can meet a passing 507. An abandoned accepted value pins its chunks
 until the key's next write. An S3 write is refused while its key's last version is damaged on one holder and the other holder is down.
 

@@ -11,7 +11,7 @@ returned, its put replaced the later one.
 puts and the non-blocking path of timestamped writes are gone. A put that is acknowledged as overwritten has no stored version, so the Go client returns
 its predecessor's version together with the writer's ID. The model of the write order, with every write held to this order, passed 2 million schedules.
 
-**Cost.** A native write takes three fsync rounds instead of one, and stores an inline body twice, as [S3 writes do](../../docs/reference/performance.md#cost-of-ordered-writes).
+**Cost.** A native write takes three fsync rounds instead of one, and stores an inline body twice, as [S3 writes do](../measurements/earlier-single-machine-runs.md#cost-of-ordered-writes).
 Like an S3 PUT, it could be starved by conditional writes of its key, until [those yielded](complete-starved.md).
 
 **Tests.** `TestPartialNativePutDoesNotOverwriteLaterS3Put` and `TestConcurrentPutsReturnDistinctVersionsInOrder`. The simulation checks the order of every write with an unknown outcome.

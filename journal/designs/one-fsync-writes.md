@@ -34,7 +34,7 @@ A model of one key checked each option under crashes, wipes, imports and moves.
 ## Measurements
 
 Native uploads of 6.7 KB per server core-second, on three nodes that share eight cores. The rows come from different hosts, and one binary
-varies by 30% or more, so the last step's own gain is not established. [Performance](../../docs/reference/performance.md#cost-of-ordered-writes) has the other workloads.
+varies by 30% or more, so the last step's own gain is not established. [Performance](../measurements/earlier-single-machine-runs.md#cost-of-ordered-writes) has the other workloads.
 
 | state | median (range) |
 |---|---|

@@ -143,8 +143,52 @@ command of `docs/reference/performance.md` and `--steps 100000,130000,160000 --m
 
 The two runs that served 100,000/s had a p99 of 12.0 / 29.2 ms (old) and 11.4 / 28.4 ms (new). The results follow the host's contention, and show no difference between the builds.
 
-A second, shorter series is in `docs/reference/performance.md`. In its two pairs without failures the new build had the higher p99 (88 and 356 ms against 28 and 37, for reads at 130,000/s), and also the longer wait for
+A second, shorter series is in [Earlier runs](earlier-single-machine-runs.md#peak-mix). In its two pairs without failures the new build had the higher p99 (88 and 356 ms against 28 and 37, for reads at 130,000/s), and also the longer wait for
 the host. So a regression of the tail is neither shown nor excluded. Both builds also pay for ordered writes, which `763ea65` did not have.
 
 The runs of `70cded5` had `--steps 130000,160000,190000 --duration 15s`. Their read / write p99 at 130,000/s was 64 / 158, 76 / 169 and 74 / 156 ms. One served 160,000/s, at 113 / 297 ms; the other
 two completed 101,100 and 105,500/s of it. Of 190,000/s they completed 112,100 to 120,500.
+
+## The profile with ordered writes
+
+**No regression of the CPU time since `2ea5ae83`.** Three alternating pairs on a quiet host, with `--steps 130000,160000 --max-objects 200 --duration 8s` for the peak mix:
+
+| | `2ea5ae83` | `ffbbc8b0` |
+|---|---|---|
+| Peak mix per core-second | 19,160; 20,790; 20,380 | 20,800; 20,830; 20,610 |
+| Read p99 at 130,000/s, ms | 12.7; 14.0; 17.7 | 28.3; 12.7; 42.8 |
+| Read p99 at 160,000/s, ms | infinite; 54; 65 | 66; 47; 68 |
+| Closed-loop mix per second | 82,300; 84,700; 82,600 | 86,700; 84,100; 86,000 |
+| PUT per core-second | 3,120; 3,380; 3,090 | 3,330; 3,270; 3,150 |
+
+The p99 at 130,000/s varies too much to exclude a difference: `ffbbc8b0` had 8.9, 20 and 42 ms in another series.
+
+The peak mix at 24,000/s, with three nodes on 2 CPUs of a Xeon, by `perf record -C`:
+
+| part | share of the CPU time |
+|---|---|
+| Starting a read, of which `preadv2` 4% | 14% |
+| Writing to clients and peers, of which the kernel 8% and TLS 5% | 16% |
+| Receiving and decrypting | 10% |
+| Answering confirmations 5%, and completing their rounds 6% | 11% |
+| The log, its fsync and the index | 12% |
+| Tokens, puts, accepts and commit notices | 11% |
+| Workers: listings, hedged and conditional requests, anti-entropy | 6% |
+| The scheduler, polls and the rest | 20% |
+
+Allocation is 7% across these. The largest function is `memmove`, with 3.9%. 160,000/s within the latency limits needs about a third less per operation, and no part offers that.
+Once a backlog forms, the nodes serve 14,000 to 17,000 operations per core-second instead of 21,000, so a short stall near saturation can last for seconds.
+
+A node with one processor at 300 operations a second spends 420 µs on each. Of that, 42% are system calls, half of them socket writes. The commit pipeline has 15%, the scheduler 10% and handshakes 3%.
+No idle timer stands out.
+
+None of these paid. The unchanged build had 67,700, 84,100 and 87,300/s of the closed-loop mix, and a second instance of it 66,800, 90,400 and 92,600.
+
+| attempt | mix per second |
+|---|---|
+| No pacing of commits; an interval of 0.7 ms instead of 2 | 63,800, 83,300, 79,900; 63,500, 88,200, 84,900 |
+| Pipelining batches from 8 queries on; from 64 | 71,300, 92,200, 84,800; 66,600, 92,700, 81,900 |
+| A further thread after 100 µs | 52,700, 89,200, 84,500 |
+| Huge pages with the default cache (`4f963f98`) | 71,500, 93,600, 103,200. I took that for a gain, but six further pairs ranged from 6% slower to 9% faster. Removed. |
+
+At 145,000/s of the peak mix, no spinning, larger batches of queries and larger commits each failed requests or not from run to run, like the unchanged build. `GOMAXPROCS=5` without spinning failed in all three.

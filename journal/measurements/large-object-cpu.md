@@ -70,6 +70,18 @@ processor where `crypto/md5` has 778:
 A node has about five uploads here, and they rarely hash at the same instant: the profile had 19% in the library's scalar routine and 8% in its server, against 25%
 for `crypto/md5`. Five streams in lockstep would save at most 2 ms. Assembly of our own gained 14% earlier, and the project keeps none.
 
+### Two changes that gained, and were removed
+
+At `ffbbc8b0`, on a Xeon, an upload took 34 ms: MD5 32%, receiving from sockets 18%, sending to peers 13%, the staging copy 12% and CRC32C 4%. 1.1 times MinIO there is 25 ms.
+
+| Change | Its own gain | Why it was removed |
+|---|---|---|
+| MD5 of up to eight uploads in AVX-512 lanes (`248520ed`). A chunk stays queued until it has been stored, and whoever then needs its hash takes the queued chunks of other uploads along. | Xeon, 3 CPUs: 31.5 (29.7-32.7) to 40.5 (29.5-40.6). The hash alone has 645 MB/s with one stream, and about 720 per stream with 2 to 8. | It is assembly of our own. |
+| Direct writes from the receive buffers, with `MADV_HUGEPAGE` on each buffer (`ee067bfd`) | With huge pages on the whole heap: 22.7, 24.2, 28.0 to 30.3, 29.2, 32.1. On the buffers alone: 26.1, 28.3, 28.6, against 26.2, 26.9, 26.1 after the removal, on another host. | A huge page makes the unused part of a buffer resident. A node with 2,000 stalled transfers peaked at 441 to 531 MB instead of 413 to 448, and its bound is 513. |
+
+Both together had 44.5 (36.0-47.1) on the Xeon, beside MinIO's 31.8 (30.0-35.7). So the requirement is within reach of a multi-stream MD5 that is fast with three streams, which `md5-simd` is not.
+`klauspost/crc32` disables its AVX-512 path for CRC32C, so it offers nothing. Of several systems in one invocation, only the first gets the disk's full speed.
+
 ## GET
 
 Nothing here changed the GET. It has 1.5 to 1.6 times MinIO's rate per core-second when it runs alone, and had 1.3 directly after a run of PUTs.
