@@ -71,10 +71,10 @@ These files record runs, profiles and test campaigns.
 - [All nodes restart at once](measurements/mass-restart.md)
 - [Background work beside requests](measurements/background-work.md)
 - [Benchmarks of the storage engine](measurements/storage-benchmarks.md)
-- [Earlier runs on one machine](measurements/earlier-single-machine-runs.md)
 - [CPU time of large objects](measurements/large-object-cpu.md)
 - [Cluster size: what grows with the number of nodes](measurements/cluster-size.md)
 - [Credits and rounds](measurements/credits-and-rounds.md)
+- [Earlier runs on one machine](measurements/earlier-single-machine-runs.md)
 - [Fault simulation](measurements/fault-simulation.md)
 - [Fault tests that had been loosened](measurements/loosened-tests.md)
 - [Lag and handover of a standby](measurements/standby-lag.md)
