@@ -96,7 +96,7 @@ These files record runs, profiles and test campaigns.
 - [The duration of CI](measurements/parallel-ci.md)
 - [The fault-free tail on one-core machines](measurements/tail-latency.md)
 - [The hot path](measurements/hot-path.md)
-- [The main job at full size](measurements/full-size.md)
+- [The main job on 450 servers](measurements/full-size.md)
 - [The main job on real machines](measurements/real-machines.md)
 - [Where the main job's time goes](measurements/time-table.md)
 

@@ -127,18 +127,22 @@ func (d *Dispatcher) listHashedPartitions(ctx context.Context, name string, requ
 	return mergeHashedPages(slices.Concat(pages...)), nil
 }
 
+// mergeHashedPages takes each key's items from one page. Several can hold it: a common prefix spans partitions, and after an
+// aborted split one partition answers for two starts.
 func mergeHashedPages(pages []*wire.ListReply) *wire.ListReply {
-	merged, lastKey := new(wire.ListReply), ""
+	merged, lastKey, firstPages := new(wire.ListReply), "", map[string]*wire.ListReply{}
 	for _, page := range pages {
-		if merged.Items = append(merged.Items, page.Items...); page.IsTruncated && (!merged.IsTruncated || page.Items[len(page.Items)-1].Key < lastKey) {
+		for _, item := range page.Items {
+			if first := firstPages[item.Key]; first == nil || first == page {
+				firstPages[item.Key], merged.Items = page, append(merged.Items, item)
+			}
+		}
+		if page.IsTruncated && (!merged.IsTruncated || page.Items[len(page.Items)-1].Key < lastKey) {
 			merged.IsTruncated, lastKey = true, page.Items[len(page.Items)-1].Key
 		}
 	}
 	merged.Items = slices.DeleteFunc(merged.Items, func(item wire.ListItem) bool { return merged.IsTruncated && item.Key > lastKey })
 	slices.SortStableFunc(merged.Items, func(first, second wire.ListItem) int { return strings.Compare(first.Key, second.Key) })
-	merged.Items = slices.CompactFunc(merged.Items, func(first, second wire.ListItem) bool {
-		return first.Key == second.Key && first.GetVersionID() == second.GetVersionID()
-	})
 	return merged
 }
 
