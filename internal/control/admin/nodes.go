@@ -118,6 +118,8 @@ func (s *Service) removeNode(ctx context.Context, principal caller, request *adm
 		return empty{}, err
 	case !drain.IsDone && !drain.IsDraining:
 		return empty{}, wire.NewError(wire.CodeNotEmpty, "node %s is not drained and holds %d sources; run reelstore node drain %s", drain.NodeID, drain.RemainingCount, drain.NodeID)
+	case !drain.IsDone && drain.RemainingCount == 0:
+		return empty{}, wire.NewError(wire.CodeNotEmpty, "the drain of node %s has not finished: %s; run reelstore node drain %s to wait for it", drain.NodeID, drain.WaitReason, drain.NodeID)
 	case !drain.IsDone:
 		return empty{}, wire.NewError(wire.CodeNotEmpty, "the drain of node %s has not finished: it holds %d sources and %d old copies; run reelstore node drain %s to wait for it",
 			drain.NodeID, drain.RemainingCount, drain.DiscardCount, drain.NodeID)
