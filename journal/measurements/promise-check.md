@@ -389,7 +389,7 @@ Seeds 1 to 250 and 300 to 999 of `TestHandoverSeeds` and 300 to 599 of `TestImpo
 | A fetch stored its object after `--stop`, also in place of the next import's | Its token names the import | `TestFetchOfStoppedImport*` |
 | A forced promotion ended the origin's import, so after a detach its keys were absent | A change of the role keeps the import | `TestForcedPromotionKeepsImportOfOrigin` |
 | An object with `Expires: 0` could not be imported, and encoded words in metadata were decoded | The headers bypass the S3 library | `TestSourceKeepsHeadersVerbatim` |
-| A key that is only whitespace cannot be imported | None; the import reports it | `TestSourceDescribesKeyOfWhitespace` |
+| A key that is only whitespace could not be imported | The S3 library gets a placeholder, and its transport restores the key | `TestSourceReadsKeyOfWhitespace` |
 
 ## Versioning, restore, lifecycle and erasure
 
@@ -505,3 +505,24 @@ and requests that were abandoned or redirected. Three [removals of rules](rule-r
 At `17b4d795`, the mixed faults, the later features, the upgrade from `3f307f1`, its client and these new scripts passed again.
 
 `node remove` is refused in the first 5 s after a drained node has stopped, with a message that names no cause.
+
+## Repeat on `d52c4ab8`, after the last fixes
+
+A model that had written none of the code ran all 132 scripts of the previous section once, on four cores that the whole CI also used. **129 passed, and none showed a lost write or a wrong answer.**
+They include the recorder under its four kinds of fault (262,590 operations), the later features and the upgrades. Each of the other three then ran once more, to find its cause.
+
+| Script that **failed** | Result | Cause | Second run |
+|---|---|---|---|
+| Recovery near the connection limit | 95.0% of the requests succeeded in seconds 60 to 90, expected 98% | Probably a lack of CPU: its six nodes got about 40% of their one core for the first 50 s. | Unchanged, with 60 to 80% of the core: 100% from second 30. |
+| Repetition of an aborted split | No verdict | It expected the delay of 60 s that `8eb990bd` made 4 s. | Passed with that delay. |
+| Upgrade from `2fac5f8` | All data matched, but `node remove` was refused 7 s after the drained node had stopped | That needs 5 s of failed polls and an answer of the system bucket. The message did not say which was missing; `129b97c2` changes it. | Passed, with a second `node drain` in place of the fixed wait. |
+
+Reading the fixes since `17b4d795` against [the guarantees](../../docs/reference/guarantees.md) found no breach. Neither did 568 checks of the new guards on five nodes without faults: changes of the ACL, the policy
+and the ownership during an import, quotas, copies of promoted versions, and metrics. Nothing in this check found the [repeated versions in a listing](../bugs/hashed-version-listing-repeats.md); a seed did.
+That later fix was only read. `test/promises` was not part of this check, and two seed searches reached their timeouts without a result.
+
+| Changed test | As strict as before? |
+|---|---|
+| `TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived` | Stricter on erasure, but **it no longer listed beside an obsolete null row.** Two mutants, which list that row or never delete it, passed it and 50 related tests. Both fail the new `TestListingOmitsAndDeletesNullRowThatNoHeadNames`. |
+| `TestHandoverThroughFaultsInBothClusters` | Yes. It requires the same series, at the path that needs an admin key. |
+| `TestSourceReadsKeyOfWhitespace` | Stricter. It fails without the placeholder, without the restored key, and without the new signature. |
