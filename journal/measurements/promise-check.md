@@ -526,3 +526,13 @@ That later fix was only read. `test/promises` was not part of this check, and tw
 | `TestTokenFromBeforeEnablingWinsAfterItsBaseWasArchived` | Stricter on erasure, but **it no longer listed beside an obsolete null row.** Two mutants, which list that row or never delete it, passed it and 50 related tests. Both fail the new `TestListingOmitsAndDeletesNullRowThatNoHeadNames`. |
 | `TestHandoverThroughFaultsInBothClusters` | Yes. It requires the same series, at the path that needs an admin key. |
 | `TestSourceReadsKeyOfWhitespace` | Stricter. It fails without the placeholder, without the restored key, and without the new signature. |
+
+## Seeds of the last fixes
+
+| Build | Seeds of `TestSeedRange`, with its default rates | Failed |
+|---|---|---|
+| `3efeb8a2` | 30,000 from 200,001 on | none |
+| `3047a6bb` | 42,000 from 300,001 on | none |
+| `d52c4ab8` | the next 58,000 | [one](../bugs/hashed-version-listing-repeats.md), fixed afterwards |
+
+No single build has run 100,000 seeds since, and the build with that fix has run only the fixed seeds.
