@@ -10,7 +10,8 @@ import (
 // CONTRIBUTING.md has the rules for a new one.
 const (
 	MinCluster = 4
-	maxCluster = 4
+	Cluster5   = 5 // The messages and stored formats that release fbce5825 lacks.
+	maxCluster = Cluster5
 )
 
 // maxClusterOverride is set by the linker, so that a test can build a later release from this source.
