@@ -121,7 +121,10 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, errors.Join(err, s.closeFiles()))
 	}
 	s.startPipeline()
-	if err = r.finishSegmentCheck(); err == nil {
+	if err = s.syncCopiedFiles(); err == nil {
+		err = r.finishSegmentCheck()
+	}
+	if err == nil {
 		err = s.finishChunkCheck()
 	}
 	if err == nil {
