@@ -2,10 +2,7 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -47,24 +44,4 @@ func newLifecycleCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&shouldClear, "clear", false, "remove all rules")
 	cmd.MarkFlagsMutuallyExclusive("set", "clear")
 	return cmd
-}
-
-// readRules refuses an unknown field, because a misspelt filter would expire too much.
-func readRules(input io.Reader, path string) (rules lifecycle.Rules, err error) {
-	if path != standardStream {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		input = file
-	}
-	decoder := json.NewDecoder(input)
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&rules); err != nil {
-		return nil, fmt.Errorf(`expected an array such as [{"prefix": "logs/", "expiration_days": 30}]: %w`, err)
-	} else if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, errors.New("text follows the array of rules")
-	}
-	return rules, nil
 }

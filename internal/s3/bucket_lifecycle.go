@@ -18,23 +18,14 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
-// unknownElements collects what a parser would otherwise ignore. An ignored filter would expire too much.
-type unknownElements []struct{ XMLName xml.Name }
+// transitionMinimumHeader has S3's default in both responses, although no rule has a transition. Terraform waits for it.
+const transitionMinimumHeader, transitionMinimum = "x-amz-transition-default-minimum-object-size", "all_storage_classes_128K"
 
-func (u unknownElements) check() error {
-	if len(u) > 0 {
-		return s3error.New(s3error.NotImplemented, "element %s of a lifecycle rule is not supported", u[0].XMLName.Local)
-	}
-	return nil
-}
-
-// The slices of these types reveal repeated elements.
 type lifecycleFilter struct {
 	Prefix                                    []string
 	Tags                                      []struct{ Key, Value string } `xml:"Tag"`
 	ObjectSizeGreaterThan, ObjectSizeLessThan []int64
 	And                                       []lifecycleFilter
-	Others                                    unknownElements `xml:",any"`
 }
 
 type lifecycleRule struct {
@@ -45,18 +36,14 @@ type lifecycleRule struct {
 		Days                      *int
 		Date                      *time.Time
 		ExpiredObjectDeleteMarker bool
-		Others                    unknownElements `xml:",any"`
 	}
 	NoncurrentVersionExpiration []struct {
 		NoncurrentDays          *int
 		NewerNoncurrentVersions int
-		Others                  unknownElements `xml:",any"`
 	}
 	AbortIncompleteMultipartUpload []struct {
 		DaysAfterInitiation *int
-		Others              unknownElements `xml:",any"`
 	}
-	Others unknownElements `xml:",any"`
 }
 
 // restrictRule adds the conditions of the filter, all of which must hold, to rule.
@@ -86,7 +73,7 @@ func (f *lifecycleFilter) restrictRule(rule *lifecycle.Rule) error {
 			return err
 		}
 	}
-	return f.Others.check()
+	return nil
 }
 
 // setDays refuses 0, which a lifecycle.Rule would take for "never".
@@ -104,17 +91,17 @@ func (l *lifecycleRule) convertRule() (lifecycle.Rule, error) {
 	} else if max(len(l.Prefix)+len(l.Filter), len(l.Expiration), len(l.NoncurrentVersionExpiration), len(l.AbortIncompleteMultipartUpload)) > 1 {
 		return rule, s3error.New(s3error.MalformedXML, "a rule repeats an element, or has both Prefix and Filter")
 	}
-	err := (&lifecycleFilter{Prefix: l.Prefix, And: l.Filter, Others: l.Others}).restrictRule(&rule)
+	err := (&lifecycleFilter{Prefix: l.Prefix, And: l.Filter}).restrictRule(&rule)
 	for _, action := range l.Expiration {
 		rule.ExpirationDate, rule.ShouldRemoveLoneMarkers = cmp.Or(action.Date, new(time.Time)).UTC(), action.ExpiredObjectDeleteMarker
-		err = cmp.Or(err, action.Others.check(), setDays(&rule.ExpirationDays, action.Days))
+		err = cmp.Or(err, setDays(&rule.ExpirationDays, action.Days))
 	}
 	for _, action := range l.NoncurrentVersionExpiration {
 		rule.KeptNoncurrentCount = action.NewerNoncurrentVersions
-		err = cmp.Or(err, action.Others.check(), setDays(&rule.NoncurrentDays, action.NoncurrentDays))
+		err = cmp.Or(err, setDays(&rule.NoncurrentDays, action.NoncurrentDays))
 	}
 	for _, action := range l.AbortIncompleteMultipartUpload {
-		err = cmp.Or(err, action.Others.check(), setDays(&rule.AbortUploadDays, action.DaysAfterInitiation))
+		err = cmp.Or(err, setDays(&rule.AbortUploadDays, action.DaysAfterInitiation))
 	}
 	return rule, err
 }
@@ -124,7 +111,7 @@ func (r *request) putBucketLifecycle() error {
 		XMLName xml.Name        // SDKs disagree on it.
 		Rules   []lifecycleRule `xml:"Rule"`
 	}
-	if err := r.readXML(maxSettingsXMLSize, &input); err != nil {
+	if err := r.readExactXML(maxSettingsXMLSize, &input); err != nil {
 		return err
 	} else if len(input.Rules) == 0 {
 		return s3error.New(s3error.MalformedXML, "the lifecycle configuration has no rule")
@@ -140,6 +127,7 @@ func (r *request) putBucketLifecycle() error {
 	if err != nil {
 		return s3error.New(s3error.InvalidArgument, "%v", err)
 	}
+	r.setHeader(transitionMinimumHeader, transitionMinimum)
 	return r.updateSettings(func(settings *routing.Settings) { settings.Lifecycle = encoded })
 }
 
@@ -156,6 +144,7 @@ func (r *request) getBucketLifecycle() error {
 	} else if r.config.Settings.Lifecycle == "" {
 		return s3error.New(s3error.NoSuchLifecycleConfiguration, "bucket %q has no lifecycle rules", r.bucket)
 	}
+	r.setHeader(transitionMinimumHeader, transitionMinimum)
 	document := startDocument("LifecycleConfiguration")
 	for _, rule := range lifecycle.Decode(r.config.Settings.Lifecycle) {
 		document.openElement("Rule")

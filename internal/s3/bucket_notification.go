@@ -27,25 +27,25 @@ type Notifications interface {
 	ReplaceRules(ctx context.Context, config *routing.Config, rules []webhook.Rule) error
 }
 
-type unknownElement struct{ XMLName xml.Name }
-
 type notificationDocument struct {
 	XMLName   xml.Name             `xml:"NotificationConfiguration"`
 	Namespace string               `xml:"xmlns,attr"`
 	Queues    []queueConfiguration `xml:"QueueConfiguration"`
-	Unknown   []unknownElement     `xml:",any"`
 }
 
 type queueConfiguration struct {
-	ID      string           `xml:"Id"`
-	Queue   string           `xml:"Queue"`
-	Events  []string         `xml:"Event"`
-	Filter  *keyFilter       `xml:"Filter"`
-	Unknown []unknownElement `xml:",any"`
+	ID     string     `xml:"Id"`
+	Queue  string     `xml:"Queue"`
+	Events []string   `xml:"Event"`
+	Filter *keyFilter `xml:"Filter"`
 }
 
 type keyFilter struct {
-	Rules []filterRule `xml:"S3Key>FilterRule"`
+	S3Key filterRules
+}
+
+type filterRules struct {
+	Rules []filterRule `xml:"FilterRule"`
 }
 
 type filterRule struct{ Name, Value string }
@@ -63,7 +63,7 @@ func (r *request) getBucketNotification() error {
 		queue := queueConfiguration{ID: rule.ID, Queue: webhook.FormatARN(rule.TargetName), Events: rule.Events}
 		filters := slices.DeleteFunc([]filterRule{{"prefix", rule.Prefix}, {"suffix", rule.Suffix}}, func(filter filterRule) bool { return filter.Value == "" })
 		if len(filters) > 0 {
-			queue.Filter = &keyFilter{filters}
+			queue.Filter = &keyFilter{filterRules{filters}}
 		}
 		document.Queues = append(document.Queues, queue)
 	}
@@ -78,7 +78,7 @@ func (r *request) getBucketNotification() error {
 
 func (r *request) putBucketNotification() error {
 	var document notificationDocument
-	if err := r.readXML(maxNotificationXMLSize, &document); err != nil {
+	if err := r.readExactXML(maxNotificationXMLSize, &document); err != nil {
 		return err
 	}
 	rules, err := document.parseRules()
@@ -92,9 +92,6 @@ func (r *request) putBucketNotification() error {
 }
 
 func (d *notificationDocument) parseRules() (rules []webhook.Rule, err error) {
-	if len(d.Unknown) > 0 {
-		return nil, s3error.New(s3error.NotImplemented, "%s is not supported; use a QueueConfiguration with the ARN of a webhook", d.Unknown[0].XMLName.Local)
-	}
 	for index, queue := range d.Queues {
 		rule, err := queue.parseRule()
 		rule.ID = cmp.Or(queue.ID, fmt.Sprintf("rule-%d", index+1))
@@ -110,9 +107,7 @@ func (d *notificationDocument) parseRules() (rules []webhook.Rule, err error) {
 }
 
 func (q *queueConfiguration) parseRule() (rule webhook.Rule, err error) {
-	if len(q.Unknown) > 0 {
-		return rule, fmt.Errorf("the element %s is unknown", q.Unknown[0].XMLName.Local)
-	} else if len(q.ID) > maxRuleIDLength {
+	if len(q.ID) > maxRuleIDLength {
 		return rule, fmt.Errorf("its Id has %d bytes; the limit is %d", len(q.ID), maxRuleIDLength)
 	}
 	if rule.Events = q.Events; len(q.Events) == 0 || slices.ContainsFunc(q.Events, func(event string) bool { return webhook.EventPatterns[event] == nil }) {
@@ -120,7 +115,7 @@ func (q *queueConfiguration) parseRule() (rule webhook.Rule, err error) {
 			strings.Join(slices.Sorted(maps.Keys(webhook.EventPatterns)), ", "))
 	}
 	unset := map[string]*string{"prefix": &rule.Prefix, "suffix": &rule.Suffix}
-	for _, filter := range cmp.Or(q.Filter, new(keyFilter)).Rules {
+	for _, filter := range cmp.Or(q.Filter, new(keyFilter)).S3Key.Rules {
 		name := strings.ToLower(filter.Name)
 		if unset[name] == nil {
 			return rule, fmt.Errorf("the filter %q is unknown or repeated; expected one prefix and one suffix at most", filter.Name)

@@ -31,6 +31,7 @@ func TestLifecycleRulesReturnAsSent(t *testing.T) {
 	output, err := client.GetBucketLifecycleConfiguration(ctx, &s3.GetBucketLifecycleConfigurationInput{Bucket: &bucket})
 	require.NoError(t, err)
 	require.Equal(t, rules, output.Rules)
+	require.Equal(t, types.TransitionDefaultMinimumObjectSizeAllStorageClasses128k, output.TransitionDefaultMinimumObjectSize)
 	written, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: aws.String("logs/1"), Body: strings.NewReader("body"), Tagging: aws.String("a=%3Cb%3E")})
 	require.NoError(t, err)
 	require.Contains(t, *written.Expiration, `rule-id="all%20filters"`)
@@ -50,6 +51,18 @@ func TestLifecycleRulesThatWouldBeMisappliedAreRefused(t *testing.T) {
 		expiration + expiration:                   "MalformedXML",
 		"<Expiration><Days>0</Days></Expiration>": "InvalidArgument",
 		"<Prefix>a</Prefix>":                      "InvalidArgument",
+
+		expiration + "<Filter>logs/</Filter>":                                                               "MalformedXML",
+		expiration + `<Filter Prefix="logs/"/>`:                                                             "MalformedXML",
+		expiration + "<Filter><And>logs/</And></Filter>":                                                    "MalformedXML",
+		expiration + "<Prefix><Value>logs/</Value></Prefix>":                                                "MalformedXML",
+		expiration + "<Filter><ObjectSizeGreaterThan/></Filter>":                                            "MalformedXML",
+		expiration + "<Filter><Tag><Key>a</Key><Value>1</Value><Key>b</Key><Value>2</Value></Tag></Filter>": "MalformedXML",
+		expiration + "<Filter><Tag><Key>a</Key><Text>1</Text></Tag></Filter>":                               "NotImplemented",
+		expiration + "<Status>Disabled</Status>":                                                            "MalformedXML",
+		expiration + "</Rule><Prefix>logs/</Prefix><Rule>":                                                  "NotImplemented",
+		expiration + "</Rule></LifecycleConfiguration><LifecycleConfiguration><Rule>":                       "MalformedXML",
+		"<Expiration><Days>30</Days><Days>1</Days></Expiration>":                                            "MalformedXML",
 	} {
 		_, body := sendSigned(t, http.MethodPut, "/"+bucket+"?lifecycle", "<LifecycleConfiguration><Rule><Status>Enabled</Status>"+rule+"</Rule></LifecycleConfiguration>")
 		require.Contains(t, body, "<Code>"+expected+"</Code>", rule)
