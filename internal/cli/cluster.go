@@ -50,6 +50,10 @@ func printStatus(w io.Writer, status *adminapi.Status) {
 	fmt.Fprintf(w, "requests:\t%.0f/s, %s naming an old config\n", status.RequestRate, formatPercent(status.StaleShare))
 	fmt.Fprintf(w, "version:\t%s\n", describeClusterVersion(status))
 	fmt.Fprintf(w, "erasure:\t%s\n", describeErasure(status.Nodes))
+	if status.ColocatedCount > 0 {
+		fmt.Fprintf(w, "placement:\t%s in fewer zones or on fewer servers than possible, as in bucket %s; run reelstore cluster rebalance\n",
+			formatCount(int64(status.ColocatedCount), "partition"), status.ColocatedBucket)
+	}
 	if !status.IsDirectoryAvailable {
 		fmt.Fprintf(w, "directory:\tunavailable (on %s); what follows may be out of date\n", joinNames(status.SystemNodeIDs))
 	}

@@ -56,7 +56,7 @@ type StatusRequest struct {
 
 // Status is the state of the cluster. It is available while the system bucket is down.
 type Status struct {
-	Health     Health         `json:"health"` // The worst of any bucket; degraded also if a node is down.
+	Health     Health         `json:"health"` // The worst of any bucket; degraded also if a node is down, or copies needlessly share a server.
 	ObservedAt time.Time      `json:"observed_at"`
 	ObservedBy routing.NodeID `json:"observed_by"`
 	// IsDirectoryAvailable is false if the system bucket did not answer. Configs may then be out of date.
@@ -71,6 +71,9 @@ type Status struct {
 
 	PartitionCount int `json:"partition_count"` // Without the system bucket.
 	SplittingCount int `json:"splitting_count"` // Partitions with a split in progress.
+	// ColocatedCount is the number of partitions in fewer zones, or on fewer servers, than the cluster allows. ColocatedBucket has one of them.
+	ColocatedCount  int    `json:"colocated_count"`
+	ColocatedBucket string `json:"colocated_bucket,omitempty"`
 
 	ObjectCount int64   `json:"object_count"` // Each object counts once.
 	ByteCount   int64   `json:"byte_count"`

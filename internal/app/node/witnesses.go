@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -19,6 +20,14 @@ func (n *Node) listWitnesses() map[routing.NodeID]string {
 		delete(others, nodeID)
 	}
 	delete(witnesses, n.options.ID)
+	// The nodes of this host are restored together with it.
+	isLocal := func(_ routing.NodeID, address string) bool {
+		return placement.GetLocation("", address) == placement.GetLocation("", n.options.Address)
+	}
+	remote := maps.Clone(others)
+	if maps.DeleteFunc(remote, isLocal); len(remote) >= extraWitnessCount {
+		others = remote
+	}
 	otherIDs := slices.Sorted(maps.Keys(others))
 	start, _ := slices.BinarySearch(otherIDs, n.options.ID)
 	for offset := range min(extraWitnessCount, len(otherIDs)) {

@@ -166,7 +166,7 @@ func (s *Service) chooseMoveDestination(ctx context.Context, config *routing.Con
 	}
 	destination, err := s.findDestination(ctx, request.To)
 	if err == nil {
-		err = s.reserveSpace(ctx, config, destination)
+		err = s.reserveSpace(ctx, config, request.From, destination)
 	}
 	return destination, err
 }
@@ -212,9 +212,9 @@ func (s *Service) getCells() map[routing.NodeID]routing.CellID {
 	return placement.MapCells(s.moveCandidates.candidates)
 }
 
-// reserveSpace returns an error unless destination has room for a copy of the bucket beside the moves that it already
+// reserveSpace returns an error unless destination may replace from, and has room for a copy of the bucket beside the moves that it already
 // receives. It asks the sources and destination for their current sizes, and uses the last report of any that does not answer.
-func (s *Service) reserveSpace(ctx context.Context, config *routing.Config, destination routing.Destination) error {
+func (s *Service) reserveSpace(ctx context.Context, config *routing.Config, from routing.NodeID, destination routing.Destination) error {
 	ctx, cancel := context.WithTimeout(ctx, movePollTimeout)
 	defer cancel()
 	polled := *config
@@ -233,6 +233,9 @@ func (s *Service) reserveSpace(ctx context.Context, config *routing.Config, dest
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	s.refreshCandidates()
+	if err := placement.CheckDestination(cache.candidates, config, from, destination); err != nil {
+		return wire.NewError(wire.CodePreconditionFailed, "%v", err)
+	}
 	var incomingBytes int64
 	index := slices.IndexFunc(cache.candidates, func(candidate *placement.Node) bool { return candidate.NodeID == destination.NodeID })
 	if index >= 0 {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -67,9 +68,11 @@ func (t drainCheckingTable) Update(ctx context.Context, id string, update func(*
 
 // checkDrainIsPossible returns an error if a bucket on nodeID has more sources than the nodes that would remain.
 func (s *Service) checkDrainIsPossible(nodeID routing.NodeID) error {
+	snapshot := &monitor.Snapshot{View: s.collector.GetView(), DeadTimeout: s.options.DeadTimeout}
 	remainingCount := 0
 	for _, record := range s.listNodeRecords() {
-		if !record.IsDraining && record.NodeID != nodeID {
+		// The drain of a dead node takes no copy away, so it does not depend on other dead ones.
+		if !record.IsDraining && record.NodeID != nodeID && (!snapshot.IsDead(record.NodeID) || snapshot.IsDead(nodeID)) {
 			remainingCount++
 		}
 	}

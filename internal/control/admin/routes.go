@@ -51,6 +51,7 @@ func (s *Service) listOperations() map[string]operation {
 		operationInvite:                     newOperation(forPeers, onAnyNode, s.serveInvitation),
 		operationAnnounceNode:               newOperation(forPeers, onAnyNode, s.serveAnnouncement),
 		operationRaiseVersion:               newOperation(forPeers, onAnyNode, s.serveRaiseVersion),
+		operationPingPeers:                  newOperation(forPeers, onAnyNode, s.servePingPeers),
 		operationListUnregistered:           newOperation(forPeers, onAnyNode, s.listAnnouncedNodes),
 		adminapi.OperationGetStatus:         newOperation(forClusterAdmins, onLeader, s.getStatus),
 		adminapi.OperationRebalance:         newOperation(forClusterAdmins, onLeader, s.rebalanceCluster),

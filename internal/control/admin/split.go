@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
+	"github.com/reelhouse/reelstore/internal/control/monitor"
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/control/placer"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -105,15 +108,33 @@ func (s *Service) chooseSplitPoints(ctx context.Context, request *adminapi.Split
 		return mergePoints(requested, added), nil
 	}
 	s.pollBeforePlacement(ctx)
-	if nodeCount := len(s.placer.TakeSnapshot().ListLiveCandidates()); nodeCount < 2*routing.CopyCount {
+	snapshot := s.placer.TakeSnapshot()
+	if nodeCount := len(snapshot.ListLiveCandidates()); nodeCount < 2*routing.CopyCount {
 		return nil, wire.NewError(wire.CodePreconditionFailed, "a split moves keys to %d other nodes, so it needs %d nodes that are up and not draining; the cluster has %d",
 			routing.CopyCount, 2*routing.CopyCount, nodeCount)
 	}
 	if request.Key != "" {
-		return mergePoints(requested, []string{request.Key}), nil
+		return mergePoints(requested, []string{request.Key}), checkSplitSpread(snapshot, partitions, []string{request.Key})
 	}
 	samples, err := s.sampleObjects(ctx, partitions)
-	return mergePoints(requested, added, keysample.Divide(starts, partitions[0].config.Interval.IsHashed, samples, missingCount)), err
+	if err != nil {
+		return nil, err
+	}
+	points := keysample.Divide(starts, partitions[0].config.Interval.IsHashed, samples, missingCount)
+	return mergePoints(requested, added, points), checkSplitSpread(snapshot, partitions, points)
+}
+
+// checkSplitSpread returns an error if a partition with one of points would wait until the cluster gains a zone or a server.
+func checkSplitSpread(snapshot *monitor.Snapshot, partitions []polledPartition, points []string) error {
+	candidates := snapshot.ListCandidates()
+	for _, partition := range partitions {
+		if config := partition.config; !config.IsMoving() && slices.ContainsFunc(points, config.Interval.Contains) {
+			if _, err := placement.FindChildNodes(candidates, config, placement.Child{}); errors.Is(err, placement.ErrColocated) {
+				return wire.NewError(wire.CodePreconditionFailed, "%v", err)
+			}
+		}
+	}
+	return nil
 }
 
 func mergePoints(lists ...[]string) []string {

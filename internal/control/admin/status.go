@@ -10,6 +10,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -33,6 +34,7 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 	status.Standbys = s.options.Standbys.ListStandbys(ctx, defaultStatusBucketLimit)
 	draining := slices.DeleteFunc(slices.Clone(snapshot.Nodes), func(record *directory.NodeRecord) bool { return !record.IsDraining })
 	status.Drains = s.placer.MeasureDrains(snapshot, draining, isDirectoryAvailable)
+	summarizeColocation(status, snapshot)
 	for _, node := range status.Nodes {
 		status.RequestRate += node.RequestRate
 		if node.State != adminapi.NodeUp && status.Health != adminapi.HealthWaiting {
@@ -85,6 +87,29 @@ func summarizeBuckets(status *adminapi.Status, snapshot *monitor.Snapshot, limit
 	}
 	if status.Health = adminapi.HealthOK; len(status.Buckets) > 0 {
 		status.Health = status.Buckets[0].Health
+	}
+}
+
+// summarizeColocation counts the partitions that a rebalance could spread over more zones or servers. Copies that share a server degrade the cluster.
+func summarizeColocation(status *adminapi.Status, snapshot *monitor.Snapshot) {
+	var locations []placement.Location
+	for _, record := range directory.SelectDataNodes(snapshot.Nodes, snapshot.SystemConfig) {
+		if !snapshot.IsDead(record.NodeID) {
+			locations = append(locations, placement.GetLocation(record.Zone, record.Address))
+		}
+	}
+	possible := placement.MeasureSpread(locations)
+	for _, config := range snapshot.Configs {
+		spread := placement.MeasureSpread(placement.ListSourceLocations(config, monitor.SelectFinalSources(config)))
+		if !spread.IsBelow(possible) {
+			continue
+		}
+		if status.ColocatedCount++; status.ColocatedBucket == "" || config.Name < status.ColocatedBucket {
+			status.ColocatedBucket = config.Name
+		}
+		if spread.HasFewerHosts(possible) && adminapi.HealthDegraded.IsWorseThan(status.Health) {
+			status.Health = adminapi.HealthDegraded
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -26,6 +27,10 @@ func (s *Service) checkStop(ctx context.Context, _ caller, request *adminapi.Sto
 		return nil, err
 	}
 	check := snapshot.CheckStop(snapshot.Configs, request.NodeIDs, requestedAt)
+	if check.IsSafe && s.options.Directory.GetClusterVersion() >= version.Cluster5 {
+		view := s.addBrokenLinks(ctx, snapshot, snapshot.ListRemainingLinks(snapshot.Configs, request.NodeIDs))
+		check = view.CheckStop(snapshot.Configs, request.NodeIDs, requestedAt)
+	}
 	if check.IsSafe && !isDirectoryAvailable {
 		check = &adminapi.StopCheck{UnsafeCount: 1, Reason: "bucket " + routing.SystemBucketName + " does not answer"}
 	}

@@ -14,7 +14,7 @@ func createNodes(count int) (nodes []*NodeRecord, systemConfig *routing.Config) 
 	systemConfig = new(routing.Config)
 	for index := range count {
 		name := fmt.Sprint("node-", index)
-		nodes = append(nodes, &NodeRecord{Destination: routing.Destination{NodeID: routing.NodeID(name), Address: name, Zone: fmt.Sprint(index % 3)}})
+		nodes = append(nodes, &NodeRecord{Destination: routing.Destination{NodeID: routing.NodeID(name), Address: name + ":7400", Zone: fmt.Sprint(index % 3)}})
 		if index < 5 {
 			systemConfig.Sources = append(systemConfig.Sources, routing.Source{NodeID: routing.NodeID(name)})
 		}
@@ -48,4 +48,14 @@ func TestSystemSourcesAreDedicatedOnlyInLargeZones(t *testing.T) {
 	assert.Equal(t, nodes[5:], SelectDataNodes(nodes, systemConfig))
 	nodes[4].Zone, nodes[119].IsDraining = "small", true
 	assert.Equal(t, nodes[4:119], SelectDataNodes(nodes, systemConfig))
+}
+
+func TestDedicatedSourcesTakeNoHostThatTheCopiesNeed(t *testing.T) {
+	nodes, systemConfig := createNodes(40)
+	for index, node := range nodes {
+		if node.Zone = "default"; index >= 3 {
+			node.Address = fmt.Sprint("large:", 7400+index)
+		}
+	}
+	assert.Equal(t, append(nodes[:3:3], nodes[5:]...), SelectDataNodes(nodes, systemConfig))
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"slices"
 
+	"github.com/reelhouse/reelstore/internal/control/placement"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 )
 
@@ -63,11 +64,18 @@ const minZoneSizeToDedicate = 32
 // the system bucket's sources, whose work grows with the cluster. systemConfig may be nil.
 func SelectDataNodes(nodes []*NodeRecord, systemConfig *routing.Config) []*NodeRecord {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *NodeRecord) bool { return node.IsDraining || node.IsRemoved })
-	zoneSizes := map[string]int{}
+	isSystemSource := func(node *NodeRecord) bool { return systemConfig != nil && systemConfig.FindIndex(node.NodeID) >= 0 }
+	zoneSizes, otherHostCounts, hasOtherNode := map[string]int{}, map[string]int{}, map[placement.Location]bool{}
 	for _, node := range nodes {
 		zoneSizes[node.Zone]++
+		if location := placement.GetLocation(node.Zone, node.Address); !isSystemSource(node) && !hasOtherNode[location] {
+			hasOtherNode[location] = true
+			otherHostCounts[node.Zone]++
+		}
 	}
 	return slices.DeleteFunc(nodes, func(node *NodeRecord) bool {
-		return systemConfig != nil && zoneSizes[node.Zone] >= minZoneSizeToDedicate && systemConfig.FindIndex(node.NodeID) >= 0
+		// A zone gives up a whole host only if it keeps one for each copy, and one to replace any of them.
+		return isSystemSource(node) && zoneSizes[node.Zone] >= minZoneSizeToDedicate &&
+			(hasOtherNode[placement.GetLocation(node.Zone, node.Address)] || otherHostCounts[node.Zone] > routing.CopyCount)
 	})
 }

@@ -30,7 +30,7 @@ func (v View) CheckStop(configs []*routing.Config, stoppedIDs []routing.NodeID, 
 	check := new(adminapi.StopCheck)
 	var first *routing.Config
 	for _, config := range configs {
-		if reason := remaining.describeMissingQuorum(config, stoppedIDs); reason != "" {
+		if reason := cmp.Or(remaining.describeMissingQuorum(config, stoppedIDs), v.describeMissingSpace(remaining, config)); reason != "" {
 			if check.UnsafeCount++; first == nil || config.PartitionID < first.PartitionID { // The system bucket has the lowest ID.
 				first, check.Reason = config, adminapi.DescribePartition(config.Name, config.Interval)+" "+reason
 			}
@@ -38,6 +38,39 @@ func (v View) CheckStop(configs []*routing.Config, stoppedIDs []routing.NodeID, 
 	}
 	check.IsSafe = check.UnsafeCount == 0
 	return check
+}
+
+// ListRemainingLinks returns, for each node that is up, the others with which it must form a quorum once stoppedIDs have stopped.
+func (v View) ListRemainingLinks(configs []*routing.Config, stoppedIDs []routing.NodeID) map[routing.NodeID][]routing.NodeID {
+	links := map[routing.NodeID][]routing.NodeID{}
+	for _, config := range configs {
+		stopped := config.SelectSources(func(source *routing.Source) bool { return slices.Contains(stoppedIDs, source.NodeID) })
+		if stopped == 0 {
+			continue
+		}
+		remaining := config.GetMembers() &^ stopped &^ v.SelectDown(config)
+		for index := range remaining.All() {
+			for peerIndex := range (remaining &^ routing.NewSet(index)).All() {
+				if nodeID, peerID := config.Sources[index].NodeID, config.Sources[peerIndex].NodeID; !slices.Contains(links[nodeID], peerID) {
+					links[nodeID] = append(links[nodeID], peerID)
+				}
+			}
+		}
+	}
+	return links
+}
+
+// describeMissingSpace returns why config, which takes uploads in v, would refuse them in remaining, or "".
+func (v View) describeMissingSpace(remaining View, config *routing.Config) string {
+	full := config.SelectSources(func(source *routing.Source) bool { return v.GetNode(source.NodeID).Report.IsNearlyFull })
+	if !config.HasQuorum(v.SelectServing(config)&^full) || config.HasQuorum(remaining.SelectServing(config)&^full) {
+		return ""
+	}
+	var reasons []string
+	for index := range (full & remaining.SelectServing(config)).All() {
+		reasons = append(reasons, fmt.Sprintf("the disk of %s is nearly full", config.Sources[index].NodeID))
+	}
+	return "would refuse uploads: " + strings.Join(reasons, "; ")
 }
 
 // describeMissingQuorum returns why config may have no quorum in v, in which stoppedIDs are down, or "" if it has one.

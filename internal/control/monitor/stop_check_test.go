@@ -41,6 +41,8 @@ func TestCheckStopCountsOnlyCurrentVoters(t *testing.T) {
 		{settled, "uuu", []routing.NodeID{"a"}, func(_ *monitor.NodeView, report *monitor.CopyReport) { report.Lag.Duration = time.Minute }, "b lags by 1m"},
 		{settled, "uuu", []routing.NodeID{"a"}, func(_ *monitor.NodeView, report *monitor.CopyReport) { report.HasUnrepairedDamage = true }, "b has damaged"},
 		{settled, "uuu", []routing.NodeID{"a"}, func(_ *monitor.NodeView, report *monitor.CopyReport) { report.ConfigVersion++ }, "the directory still has"},
+		{settled, "uuu", []routing.NodeID{"a"}, func(node *monitor.NodeView, _ *monitor.CopyReport) { node.Report.IsNearlyFull = true }, "the disk of b is nearly full"},
+		{settled, "uuu", []routing.NodeID{"b"}, func(node *monitor.NodeView, _ *monitor.CopyReport) { node.Report.IsNearlyFull = true }, ""},
 		{moving, "uuuu", []routing.NodeID{"a"}, nil, ""},
 		{moving, "uuud", []routing.NodeID{"a"}, nil, "d is down"},
 		{splitting, "uuuuuu", []routing.NodeID{"d"}, nil, ""},

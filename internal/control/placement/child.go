@@ -27,7 +27,8 @@ type Child struct {
 }
 
 // FindChildNodes returns routing.CopyCount of nodes that hold no source of parent and have room for child. Like
-// ChooseReplacement, it uses as many zones and hosts as possible, and returns ErrBusy rather than give one up. It prefers empty
+// ChooseReplacement, it uses as many zones and hosts as possible, and returns ErrBusy rather than give one up, or
+// ErrColocated if parent has more. It prefers empty
 // disks, few sources of the same bucket and, the more load the child brings, nodes with little load. Two of the nodes share
 // a cell, unless that costs more than cellWeight.
 func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node, error) {
@@ -55,6 +56,9 @@ func FindChildNodes(nodes []*Node, parent *routing.Config, child Child) ([]*Node
 			return nil, fmt.Errorf("%w, such as %s", ErrBusy, best.NodeID)
 		}
 		chosen = append(chosen, best)
+	}
+	if err := checkChildSpread(parent, chosen); err != nil {
+		return nil, err
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *Node) bool { return node.IsDown || node.IsBusy })
 	return pairSearch{members: groupByCell(nodes), computeCost: computeCost, maxIncrease: cellWeight}.improveChoice(chosen, nodes), nil

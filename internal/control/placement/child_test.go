@@ -62,3 +62,35 @@ func TestChildWaitsForAZoneAndNeedsThreeOtherNodes(t *testing.T) {
 	require.ErrorIs(t, err, placement.ErrTooFewNodes)
 	assert.Zero(t, nodes[3].SourceCount)
 }
+
+func TestChildKeepsTheZonesAndHostsOfItsParent(t *testing.T) {
+	nodes, parent := createSplitCluster(6)
+	nodes[5].Zone = nodes[4].Zone
+	_, err := placement.ChooseChildSources(nodes, parent, placement.Child{})
+	require.ErrorIs(t, err, placement.ErrColocated)
+
+	for index, host := range []string{"a", "b", "c", "a", "a", "a"} {
+		nodes[index].Zone, nodes[index].Address = "", fmt.Sprint(host, ":", index)
+	}
+	for index := range parent.Sources {
+		parent.Sources[index].Zone, parent.Sources[index].Address = "", nodes[index].Address
+	}
+	_, err = placement.ChooseChildSources(nodes, parent, placement.Child{})
+	require.ErrorIs(t, err, placement.ErrColocated)
+	nodes[4].Address, nodes[5].Address = "b:4", "d:5"
+	assert.ElementsMatch(t, []routing.NodeID{"n3", "n4", "n5"}, chooseChildNodeIDs(t, nodes, parent, placement.Child{}))
+}
+
+func TestMoveMayNotPutAllCopiesOnOneHost(t *testing.T) {
+	nodes, config := createSplitCluster(5)
+	for index, host := range []string{"a", "a", "b", "a", "c"} {
+		nodes[index].Zone, nodes[index].Address = "", fmt.Sprint(host, ":", index)
+	}
+	for index := range config.Sources {
+		config.Sources[index].Zone, config.Sources[index].Address = "", nodes[index].Address
+	}
+	require.ErrorIs(t, placement.CheckDestination(nodes, config, "n2", nodes[3].Destination), placement.ErrColocated)
+	require.NoError(t, placement.CheckDestination(nodes, config, "n2", nodes[4].Destination))
+	require.NoError(t, placement.CheckDestination(nodes, config, "n0", nodes[3].Destination))
+	require.NoError(t, placement.CheckDestination(nodes[:4], config, "n2", nodes[3].Destination), "no other host is left")
+}

@@ -128,7 +128,7 @@ func (p *pass) advanceSplit(query pointQuery) bool {
 	} else if search != nil && search.isDone {
 		child.Load *= 2 * search.point.ChildShare
 	}
-	if nodes, err := placement.FindChildNodes(p.candidates, config, child); err != nil || !keepsFailureDomains(config, nodes) {
+	if _, err := placement.FindChildNodes(p.candidates, config, child); err != nil {
 		return false
 	}
 	p.isTaken[config.PartitionID], p.isSplitPlanned[config.PartitionID], p.hasPolicyWork = true, true, true
@@ -139,20 +139,6 @@ func (p *pass) advanceSplit(query pointQuery) bool {
 		p.startSplit(query, search.point.RoutingKey, child)
 	}
 	return true
-}
-
-// keepsFailureDomains reports whether nodes are in as many zones, and on as many hosts, as the sources of parent.
-func keepsFailureDomains(parent *routing.Config, nodes []*placement.Node) bool {
-	parentZones, childZones := map[string]bool{}, map[string]bool{}
-	parentHosts, childHosts := map[placement.Location]bool{}, map[placement.Location]bool{}
-	for index := range parent.Sources {
-		source := &parent.Sources[index]
-		parentZones[source.Zone], parentHosts[placement.GetLocation(source.Zone, source.Address)] = true, true
-	}
-	for _, node := range nodes {
-		childZones[node.Zone], childHosts[node.GetLocation()] = true, true
-	}
-	return len(childZones) >= len(parentZones) && len(childHosts) >= min(len(parentHosts), len(nodes))
 }
 
 // startSplit adds an action that starts a split unless the partition has changed since the query.
