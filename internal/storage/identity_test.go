@@ -80,8 +80,8 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 	requireRefusal(options, `belongs to node "node-1", not to node "node-2"`)
 	requireRefusal(Options{NodeID: "node-1"}, "Directory")
 
-	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":5,"Salt":"new type"}`))))
-	requireRefusal(f.getOptions(), "format version 5")
+	require.NoError(t, f.replaceFile("IDENTITY", appendChecksumLine([]byte(`{"FormatVersion":99,"Salt":"new type"}`))))
+	requireRefusal(f.getOptions(), "format version 99")
 
 	for _, name := range identityFileNames {
 		f.flipFileBit(f.getPath(name), 3)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/reconfig"
 	"github.com/reelhouse/reelstore/internal/control/s3import"
@@ -54,6 +55,8 @@ type cluster struct {
 	importSource s3import.Source
 	// areBucketsHashed applies to the buckets that are created from then on.
 	areBucketsHashed bool
+	// isUnfinalized keeps the cluster at version.MinCluster, as after an upgrade. It is set before createSystemBucket.
+	isUnfinalized bool
 
 	clientCount atomic.Uint32
 	// setUpWriteCount counts the batches that a test has stored without a message. The watchdog takes them for progress.
@@ -99,6 +102,11 @@ func (c *cluster) createSystemBucket(systemNames []string) error {
 	err = c.runCommand(systemNames[0], func(ctx context.Context, first *node.Node) error {
 		if err := first.Directory.CreateSystemBucket(ctx, c.listDestinations(systemNames)); err != nil {
 			return err
+		}
+		if !c.isUnfinalized {
+			if err := first.Directory.RaiseClusterVersion(ctx, version.GetClusterRange().Max); err != nil {
+				return err
+			}
 		}
 		return storeAccessKey(ctx, first, &directory.AccessKey{ID: accessKeyID, Rights: map[string]directory.Right{directory.AllBuckets: directory.RightAdmin}})
 	})

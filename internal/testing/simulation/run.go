@@ -63,6 +63,7 @@ func newRun(seed uint64, options runOptions) *run {
 	profile.hasConsumers = newRandom(seed^math.MaxUint16).Float64() < options.watchRate
 	profile.hasVersions = newRandom(seed^math.MaxUint8).Float64() < options.versionRate
 	c := newCluster(^seed, profile.machineCount, profile.timing)
+	c.isUnfinalized = seed%4 == 0
 	c.areBucketsHashed = profile.isHashed
 	c.trace.addEvent("profile: %+v", profile)
 	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c, isPerPartition: profile.hasSplits}, wakeups: make(chan struct{})}

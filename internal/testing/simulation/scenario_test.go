@@ -48,6 +48,16 @@ func runScenario(t *testing.T, script func(*scenario)) {
 	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) { script(startScenario(t, setCluster)) })
 }
 
+// runUnfinalizedScenario is runScenario with the formats of the previous release.
+func runUnfinalizedScenario(t *testing.T, script func(*scenario)) {
+	runInBubble(t, func(t *testing.T, setCluster func(*cluster)) {
+		script(startScenario(t, func(c *cluster) {
+			c.isUnfinalized = true
+			setCluster(c)
+		}))
+	})
+}
+
 // startScenario passes the cluster to setCluster, whose owner closes it.
 func startScenario(t *testing.T, setCluster func(*cluster)) *scenario {
 	return startSizedScenario(t, setCluster, 8)

@@ -46,7 +46,7 @@ func (s *scenario) crashInFormat2(name string) {
 func TestUpgradedNodesConfirmKeyWithoutSystemBucket(t *testing.T) {
 	for name, isRebooted := range map[string]bool{"restarted": false, "rebooted, and so perhaps restored": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
+			runUnfinalizedScenario(t, func(s *scenario) {
 				s.waitForRegistration()
 				accessKey := s.createKey(mainBucket, adminapi.RightWrite).AccessKey
 				for _, name := range []string{"a", "b", "c"} {
@@ -65,7 +65,7 @@ func TestUpgradedNodesConfirmKeyWithoutSystemBucket(t *testing.T) {
 
 // The earlier release has started on the restored disk, and so has written a mark that proves it current.
 func TestRestoredNodeRefusesRevokedKeyAfterUpgrade(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	runUnfinalizedScenario(t, func(s *scenario) {
 		s.waitForRegistration()
 		revokedKey := s.createCopiedKey("a")
 		restore := s.takeBackups("a")
@@ -83,7 +83,7 @@ func TestRestoredNodeRefusesRevokedKeyAfterUpgrade(t *testing.T) {
 
 // Nodes a to e are down and not drained. The forced recovery of the earlier release has ended, so only its version gap remains.
 func TestUpgradeWithRebootsSuspendsNoKeyAfterEarlierForcedRecovery(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	runUnfinalizedScenario(t, func(s *scenario) {
 		require.NoError(s.t, s.clearEpoch(routing.SystemBucketID))
 		s.waitForRegistration()
 		sources := []string{"f", "g", "h"}
