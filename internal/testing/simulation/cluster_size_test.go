@@ -53,11 +53,12 @@ func TestControlTrafficGrowth(t *testing.T) {
 	nodeCount := float64(*largeNodeCount)
 	growth := nodeCount / referenceNodeCount
 
-	// The typical node does no more in a large cluster than in a small one. Its periodic heartbeats go on while a step takes longer.
-	heartbeatRate := float64(reference["idle"].median.methodCounts[wire.MethodHeartbeat]) / reference["idle"].duration.Seconds()
+	// The typical node does no more in a large cluster than in a small one. Its periodic heartbeats and checkpoints go on while a step takes longer.
+	idleCounts := reference["idle"].median.methodCounts
+	periodicRate := float64(idleCounts[wire.MethodHeartbeat]+idleCounts[wire.MethodExchangeCheckpoints]) / reference["idle"].duration.Seconds()
 	for _, step := range []string{"wait", "initialize", "idle", "status", "silence"} {
-		extraHeartbeatCount := int(heartbeatRate * max(large[step].duration-reference[step].duration, 0).Seconds())
-		assert.LessOrEqual(t, large[step].median.messageCount-extraHeartbeatCount, reference[step].median.messageCount*3/2+10, step)
+		extraPeriodicCount := int(periodicRate * max(large[step].duration-reference[step].duration, 0).Seconds())
+		assert.LessOrEqual(t, large[step].median.messageCount-extraPeriodicCount, reference[step].median.messageCount*3/2+10, step)
 	}
 	// Every node takes part in these steps, so the busiest one may grow with the cluster, but no faster.
 	for _, step := range []string{"wait", "initialize", "status"} {
