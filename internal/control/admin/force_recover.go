@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -163,9 +164,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	}
 	survivorID := r.survivor.NodeID
 	abandonedCopies, silentNodeIDs := listAbandonedCopies(partition, snapshot)
-	r.otherCopies, r.silentNodeIDs = slices.Concat(listOtherIntactCopies(partition, survivorID), abandonedCopies), slices.Concat(view.ListDownSources(config), silentNodeIDs)
+	r.otherCopies, r.silentNodeIDs = slices.Concat(listOtherCopies(partition, survivorID), abandonedCopies), slices.Concat(view.ListDownSources(config), silentNodeIDs)
 	hasObjects := func(nodeID routing.NodeID) bool {
-		return snapshot.GetNode(nodeID).Copies[config.PartitionID].ObjectCount > 0
+		return snapshot.GetNode(nodeID).Copies[config.PartitionID].HasContent()
 	}
 	if r.destinations, err = chooseRebuildDestinations(candidates, config, r.survivor, view.GetLoad(config).EstimateDiskBytes(), hasObjects); err != nil {
 		return err
@@ -194,6 +195,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	}
 	if outdatedNodeIDs, _ := listOutdatedCopies(config, view); len(outdatedNodeIDs) > 0 {
 		statement.Warning += fmt.Sprintf(" The copies on %v predate a forced recovery, and are not used.", outdatedNodeIDs)
+	}
+	if diagnosis := view.DiagnoseBucket(config, snapshot.Now, snapshot.DeadTimeout); diagnosis.Command != "" && !strings.Contains(diagnosis.Command, "force-recover") {
+		statement.Warning += fmt.Sprintf(" `%s` would recover it without loss instead (%s).", diagnosis.Command, diagnosis.Reason)
 	}
 	if lag := view.DescribeLag(config, config.FindIndex(survivorID)); lag != "" {
 		statement.Warning += fmt.Sprintf(" The copy on %s %s.", survivorID, lag)

@@ -84,13 +84,14 @@ func (l *localState) ReadCopy(partitionID routing.PartitionID) (monitor.CopyRepo
 func (l *localState) readReplica(local *replica.Replica) (monitor.CopyReport, *routing.Config) {
 	config, progress, summary, standing := local.GetConfig(), local.GetProgress(), local.GetSummary(), local.GetStanding()
 	summary.ObjectCount = local.CountObjects()
-	return monitor.CopyReport{PartitionID: config.PartitionID, ConfigVersion: config.Version, HasData: local.HasData(),
+	report := monitor.CopyReport{PartitionID: config.PartitionID, ConfigVersion: config.Version, HasData: local.HasData(),
 		IsVoter: local.IsVoter(), IsLost: standing.IsLost, IsConfirmed: standing.IsConfirmed, IsConfirmable: local.IsConfirmable(), IsFenced: standing.IsFenced,
-		HasRowsOfEarlierEpoch: local.HasRowsOfEarlierEpoch() && summary.ObjectCount > 0,
-		Phase:                 progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
+		Phase: progress.Phase, WaitReason: progress.WaitReason, BackfillSource: progress.BackfillSource,
 		ObjectCount: summary.ObjectCount, ByteCount: summary.ByteCount, UnreferencedBytes: local.GetUnreferencedBytes(),
 		RequestCount: progress.RequestCount, StaleRequestCount: progress.StaleRequestCount, Lag: l.readLag(local),
-		HasUnrepairedDamage: l.hasUnrepairedDamage(local.GetSourceID()), PartBytes: l.store.GetPartBytes(local.GetSourceID())}, config
+		HasUnrepairedDamage: l.hasUnrepairedDamage(local.GetSourceID()), PartBytes: l.store.GetPartBytes(local.GetSourceID())}
+	report.HasRowsOfEarlierEpoch = local.HasRowsOfEarlierEpoch() && report.HasContent()
+	return report, config
 }
 
 // readLag returns the lag of local, or zero if that is below the threshold.

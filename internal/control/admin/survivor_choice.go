@@ -21,7 +21,7 @@ func listOutdatedCopies(config *routing.Config, view monitor.View) (outdatedNode
 	for _, source := range config.Sources {
 		if report := view.GetNode(source.NodeID).Copies[config.PartitionID]; report.HasRowsOfEarlierEpoch {
 			outdatedNodeIDs = append(outdatedNodeIDs, source.NodeID)
-		} else if report.ObjectCount > 0 {
+		} else if report.HasContent() {
 			laterNodeIDs = append(laterNodeIDs, source.NodeID)
 		}
 	}
@@ -49,7 +49,7 @@ func chooseSurvivor(config *routing.Config, view monitor.View, requested routing
 		if !hasCopy || requested != "" && requested != source.NodeID || slices.Contains(outdatedNodeIDs, source.NodeID) {
 			continue
 		}
-		rank := []int64{1, 1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount}
+		rank := []int64{1, 1, 1, int64(report.ConfigVersion), -int64(report.Lag.Duration), report.ObjectCount, report.PartBytes}
 		for position, isDeficient := range []bool{source.State == routing.StatePending, report.IsLost, source.State == routing.StateJoining} {
 			if isDeficient {
 				rank[position] = 0

@@ -22,39 +22,47 @@ type syncSurvivorRequest struct {
 	Nodes []routing.Destination `json:"nodes"`
 }
 
-// listOtherIntactCopies returns the nodes besides survivorID that serve a feed of partition from a disk that is not lost.
-// They include the destinations of a split in progress.
-func listOtherIntactCopies(partition polledPartition, survivorID routing.NodeID) (nodes []routing.Destination) {
-	addIntactSources := func(partitionID routing.PartitionID, sources []routing.Source) {
+// isUsableRemainder reports whether a lost or removed copy has content that a survivor may import. The nodes restore that of the
+// system bucket in any case (R13).
+func isUsableRemainder(report monitor.CopyReport) bool {
+	return report.HasContent() && !report.HasRowsOfEarlierEpoch && report.PartitionID != routing.SystemBucketID
+}
+
+// listOtherCopies returns the sources besides survivorID that may hold a write of partition. They include restored disks, and the
+// destinations of a split in progress.
+func listOtherCopies(partition polledPartition, survivorID routing.NodeID) (nodes []routing.Destination) {
+	addSources := func(partitionID routing.PartitionID, sources []routing.Source) {
 		for _, source := range sources {
 			report, hasCopy := partition.view.GetNode(source.NodeID).Copies[partitionID]
-			if hasCopy && source.NodeID != survivorID && !source.IsLost && !report.IsLost {
+			if hasCopy && source.NodeID != survivorID && (!source.IsLost && !report.IsLost || isUsableRemainder(report)) {
 				nodes = append(nodes, routing.Destination{NodeID: source.NodeID, Address: source.Address})
 			}
 		}
 	}
-	addIntactSources(partition.config.PartitionID, partition.config.Sources)
+	addSources(partition.config.PartitionID, partition.config.Sources)
 	if partition.config.IsSplitting() {
-		addIntactSources(partition.config.Split.ChildID, partition.config.Split.Sources)
+		addSources(partition.config.Split.ChildID, partition.config.Split.Sources)
 	}
 	return nodes
 }
 
-// listAbandonedCopies returns the nodes that keep a copy which the unfinished rebuild of partition has abandoned, if its
-// survivor has no intact copy any more. The destinations may lack most of it. No config lists those nodes, so it also
-// returns each node that is down.
+// listAbandonedCopies returns the nodes that keep a copy which a move of partition has removed, or which its unfinished rebuild has
+// abandoned. The latter count only if that rebuild's survivor has no intact copy any more, since its destinations may lack most of it.
+// No config lists those nodes, so it then also returns each node that is down.
 func listAbandonedCopies(partition polledPartition, snapshot *monitor.Snapshot) (nodes []routing.Destination, silentNodeIDs []routing.NodeID) {
 	config := partition.config
-	if !partition.view.HasLostSurvivor(config) {
-		return nil, nil
-	}
+	hasLostSurvivor := partition.view.HasLostSurvivor(config)
 	for _, record := range snapshot.Nodes {
 		node := snapshot.GetNode(record.NodeID)
 		switch report := node.Copies[config.PartitionID]; {
 		case record.IsRemoved || config.FindSource(record.NodeID) != nil:
 		case node.IsDown():
-			silentNodeIDs = append(silentNodeIDs, record.NodeID)
-		case report.ObjectCount > 0 && !report.HasRowsOfEarlierEpoch:
+			if hasLostSurvivor {
+				silentNodeIDs = append(silentNodeIDs, record.NodeID)
+			}
+		case hasLostSurvivor && report.HasContent() && !report.HasRowsOfEarlierEpoch,
+			// Any other copy may predate a forced recovery, and hold rows that it has lost.
+			isUsableRemainder(report) && (!config.WasForced() || config.Move.From == record.NodeID):
 			nodes = append(nodes, record.Destination)
 		}
 	}
@@ -68,7 +76,7 @@ func listDestinationIDs(nodes []routing.Destination) (nodeIDs []routing.NodeID) 
 	return nodeIDs
 }
 
-// syncSurvivor makes the survivor import the writes of the intact copies that planned is about to abandon.
+// syncSurvivor makes the survivor import the writes of the copies that planned is about to abandon.
 func (s *Service) syncSurvivor(ctx context.Context, config *routing.Config, planned *recovery) error {
 	if len(planned.otherCopies) == 0 {
 		return nil

@@ -156,7 +156,7 @@ func (v View) findRecoveryStep(config *routing.Config, voters routing.Set) (reco
 			confirmed |= routing.NewSet(index)
 		}
 	}
-	if config.IsRebuilding() && members&(down|lost) == 0 { // The survivor is intact, so the new set decides whether its sources recover (R11).
+	if config.IsRebuilding() && members&(down|lost|copied) == 0 { // The survivor is intact, so the new set decides whether its sources recover (R11).
 		members = config.GetNewSet()
 	}
 	lost &= members

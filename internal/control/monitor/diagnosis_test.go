@@ -92,3 +92,15 @@ func TestSystemBucketWithOneLostDiskNeedsNoForcedRecovery(t *testing.T) {
 	require.Equal(t, "reelstore node confirm-disk a && reelstore node confirm-disk b", condition.Command)
 	require.Contains(t, condition.Reason, "start every node")
 }
+
+func TestCopiedSurvivorOfRebuildNeedsConfirmation(t *testing.T) {
+	settled, err := routing.NewConfig(2, "clips", 1, []routing.Destination{{NodeID: "a"}, {NodeID: "b"}, {NodeID: "c"}}, 1)
+	require.NoError(t, err)
+	rebuilding, err := settled.ForceRebuild(routing.Destination{NodeID: "a"}, []routing.Destination{{NodeID: "b"}, {NodeID: "c"}}, 1)
+	require.NoError(t, err)
+	view := createView("luu")
+	report := view["a"].Copies[2]
+	report.IsConfirmable = true
+	view["a"].Copies[2] = report
+	assert.Equal(t, "reelstore node confirm-disk a", view.DiagnoseBucket(rebuilding, time.Now(), time.Hour).Command)
+}

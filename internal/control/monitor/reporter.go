@@ -192,6 +192,9 @@ func (c *CopyReport) estimateDiskBytes() int64 {
 	return Load{ObjectCount: c.ObjectCount, ByteCount: c.ByteCount, HiddenBytes: c.getHiddenBytes()}.EstimateDiskBytes()
 }
 
+// HasContent reports whether the copy holds an object, a noncurrent version or a part.
+func (c CopyReport) HasContent() bool { return c.ObjectCount > 0 || c.PartBytes > 0 }
+
 func (c *CopyReport) getHiddenBytes() int64 { return c.PartBytes + c.UnreferencedBytes }
 
 func omitCounts(report CopyReport) CopyReport {

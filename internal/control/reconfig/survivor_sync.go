@@ -12,7 +12,7 @@ import (
 )
 
 // SyncSurvivor applies the feeds of the copies on nodes to this node's source under the config base (R8). It needs no quorum,
-// and unlike anti-entropy it also reads the destinations of a move or a split, and the copies that an unfinished rebuild has abandoned.
+// and unlike anti-entropy it also reads the destinations of a move or a split, and the copies that a move has removed or an unfinished rebuild has abandoned.
 // It continues after a failed node or a damaged body, and then returns the first error. A later call continues an interrupted one.
 func (r *Reconfigurer) SyncSurvivor(ctx context.Context, base wire.Fence, nodes []routing.Destination) error {
 	local := r.Replicas.GetReplica(base.PartitionID)
@@ -27,8 +27,8 @@ func (r *Reconfigurer) SyncSurvivor(ctx context.Context, base wire.Fence, nodes 
 	var firstErr error
 	for _, node := range nodes {
 		config := installed
-		if config.IsSplitting() && config.FindIndex(node.NodeID) < 0 {
-			config = config.GetChildView()
+		if child := config.GetChildView(); config.IsSplitting() && config.FindIndex(node.NodeID) < 0 && child.FindIndex(node.NodeID) >= 0 {
+			config = child
 		}
 		firstErr = cmp.Or(firstErr, r.syncFromNode(ctx, local, config, node, &skipped))
 	}
@@ -36,17 +36,13 @@ func (r *Reconfigurer) SyncSurvivor(ctx context.Context, base wire.Fence, nodes 
 }
 
 func (r *Reconfigurer) syncFromNode(ctx context.Context, local *replica.Replica, config *routing.Config, node routing.Destination, skipped *replication.SkippedRows) error {
-	if config.IsRebuilding() && config.FindIndex(node.NodeID) < 0 {
+	if config.FindIndex(node.NodeID) < 0 {
 		if _, err := r.Caller.ExchangeConfig(ctx, node.NodeID, node.Address, config.PartitionID, config); err != nil {
 			return err
 		}
 		config = config.AddAbandonedSource(node)
 	}
-	index := config.FindIndex(node.NodeID)
-	if index < 0 {
-		return wire.NewError(wire.CodeUnavailable, "config %s has no source on node %s", config, node.NodeID)
-	}
-	err := r.Puller.SyncReadableRows(ctx, local, config, index, skipped)
+	err := r.Puller.SyncReadableRows(ctx, local, config, config.FindIndex(node.NodeID), skipped)
 	if newer := peer.GetNewerConfig(config, err); config.IsView() && newer != nil &&
 		(newer.PartitionID == config.PartitionID || !newer.Interval.Contains(config.Interval.Start)) {
 		return nil // The split has committed, so ForceRecover leaves the child its interval (R14).

@@ -121,7 +121,7 @@ func (r *Replica) checkFence(current *state, version uint64) error {
 		return &wire.Status{Code: wire.CodeRedirect, Config: current.Config.GetChosen()}
 	case current.Config.Version < version:
 		return wire.NewError(wire.CodeUnknownBucket, "config version %d is installed, not %d", current.Config.Version, version)
-	case current.SourceID == 0 || current.Config.FindIndex(r.registry.nodeID) < 0 && !current.Config.IsRebuilding(): // See Config.AddAbandonedSource.
+	case current.SourceID == 0 || current.Config.FindIndex(r.registry.nodeID) < 0 && !current.Config.IsRebuilding() && !r.IsFenced(version): // See Config.AddAbandonedSource.
 		return wire.NewError(wire.CodeInvalid, "config %s does not list node %s", current.Config, r.registry.nodeID)
 	case r.registry.isSnapshotRestored.Load():
 		return wire.NewError(wire.CodeUnavailable, "node %s was restored from a snapshot, and is stopping", r.registry.nodeID)
