@@ -19,9 +19,6 @@ const (
 // ReadFeed returns the page that follows the request's cursor (R8). The cursor passes the rows outside the interval of
 // the fenced config (R15), and those that the puller is known to hold.
 func (r *Replica) ReadFeed(request *wire.FeedRequest, isBulk bool) (*wire.FeedReply, error) {
-	if installed := r.GetConfig(); request.IsForSurvivor && installed.Version == request.ConfigVersion && installed.FindIndex(r.registry.nodeID) < 0 {
-		r.fenceVotes(installed.Version) // A removed source serves only a survivor: see checkFence.
-	}
 	config, err := r.resolveFence(request.Fence)
 	if err != nil {
 		return nil, err

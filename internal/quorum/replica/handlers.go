@@ -43,6 +43,9 @@ func RegisterFenced[Request any, Pointer interface {
 	GetFence() wire.Fence
 }](registry *Registry, mux *wire.Mux, method rpc.Method, handle func(context.Context, FencedCall, Pointer) (FencedReply, []byte, error)) {
 	wire.Register(mux, method, func(ctx context.Context, call *rpc.Call, request Pointer) (wire.Reply, error) {
+		if feed, isFeed := any(request).(*wire.FeedRequest); isFeed && feed.IsForSurvivor {
+			registry.fenceRemovedSource(feed.Fence)
+		}
 		replica, config, err := registry.passFence(request.GetFence())
 		if err != nil {
 			return wire.Reply{}, err

@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/reelhouse/reelstore/internal/transport/wire"
+
 // A forced recovery keeps only what its survivor has synced. A vote that a synced source gave later could complete a quorum
 // with the earlier vote of a destroyed source. So a source that feeds a survivor is fenced: it is no voter under that config
 // version (R19). Each vote is taken after its operation, so an operation whose vote counts is in the feed that the survivor reads.
@@ -16,3 +18,12 @@ func (r *Replica) fenceVotes(version uint64) {
 
 // IsFenced reports whether this source gives no vote under version. The caller asks after the operation that it would count.
 func (r *Replica) IsFenced(version uint64) bool { return version <= r.fencedVersion.Load() }
+
+// fenceRemovedSource lets a copy that the config of fence does not list pass checkFence, so that it can feed a survivor.
+func (r *Registry) fenceRemovedSource(fence wire.Fence) {
+	if replica := r.getFencedReplica(fence); replica != nil {
+		if installed := replica.GetConfig(); installed.Version == fence.ConfigVersion && installed.FindIndex(r.nodeID) < 0 {
+			replica.fenceVotes(installed.Version)
+		}
+	}
+}
