@@ -2,7 +2,6 @@ package s3
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/requester"
@@ -48,7 +47,7 @@ func (r *request) authorizeClient(bucket string, access directory.Access) (*rout
 			if resolved.Name != bucket || caller.HasRight(resolved, access) {
 				return nil
 			}
-			return fmt.Errorf("%w: %w", &wire.Status{Code: wire.CodeDenied}, createKeyAccessError(caller, operation, bucket))
+			return wrapDenial(createKeyAccessError(caller, operation, bucket))
 		})
 	}
 	return config, nil

@@ -2,11 +2,15 @@ package s3
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
+	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const sessionTokenHeader = "x-amz-security-token"
@@ -32,21 +36,47 @@ func (r *request) verifyClaim(sessionToken string) error {
 	if err != nil {
 		return err
 	}
-	key, err := r.server.options.Directory.LookupAccessKey(r.ctx, cmp.Or(grant.GetParentKey(), r.claim.AccessKey))
+	server := r.server
+	key, err := server.lookupValidKey(r.ctx, cmp.Or(grant.GetParentKey(), r.claim.AccessKey), grant)
 	if err != nil {
 		return err
-	} else if key == nil {
-		return s3error.New(s3error.InvalidAccessKeyID, "the access key does not exist or was revoked")
 	}
 	secret := key.Secret
 	if grant != nil {
 		secret = auth.DeriveTemporarySecret(secret, sessionToken)
 	}
-	if err := r.server.verifier.Verify(&r.claim, secret, &r.Request, r.hostBucket); err != nil {
+	if err := server.verifier.Verify(&r.claim, secret, &r.Request, r.hostBucket); err != nil {
 		return err
 	}
-	r.caller = directory.Caller{Key: key, Grant: grant}
+	if r.caller = (directory.Caller{Key: key, Grant: grant}); !r.isRead() { // A client can delay its body for any time.
+		r.ctx = requester.WithCredentialCheck(r.ctx, func(ctx context.Context) error {
+			_, err := server.lookupValidKey(ctx, key.ID, grant) // The rights of a key never change.
+			return err
+		})
+	}
 	return nil
+}
+
+// lookupValidKey returns the access key called id, unless it is revoked or grant, which may be nil, has expired.
+func (s *Server) lookupValidKey(ctx context.Context, id string, grant *auth.Grant) (*directory.AccessKey, error) {
+	key, err := s.options.Directory.LookupAccessKey(ctx, id)
+	if grant != nil {
+		now := s.options.Clock()
+		if err := grant.CheckExpiry(now); err != nil && now.Before(grant.ExpiresAt) {
+			return nil, wrapDenial(s3error.New(s3error.InvalidToken, "%v", err))
+		} else if err != nil {
+			return nil, wrapDenial(s3error.New(s3error.ExpiredToken, "%v", err))
+		}
+	}
+	if err == nil && key == nil {
+		return nil, wrapDenial(s3error.New(s3error.InvalidAccessKeyID, "the access key does not exist or was revoked"))
+	}
+	return key, err
+}
+
+// wrapDenial adds wire.CodeDenied to an S3 error, so that the layers below the gateway take it for a final refusal.
+func wrapDenial(err error) error {
+	return fmt.Errorf("%w: %w", &wire.Status{Code: wire.CodeDenied}, err)
 }
 
 // parseGrant returns nil if sessionToken is "".
@@ -59,8 +89,6 @@ func (r *request) parseGrant(sessionToken string) (*auth.Grant, error) {
 		return nil, s3error.New(s3error.InvalidToken, "%v", err)
 	} else if auth.DeriveTemporaryKeyID(sessionToken) != r.claim.AccessKey {
 		return nil, s3error.New(s3error.InvalidToken, "the session token does not belong to access key %q", r.claim.AccessKey)
-	} else if err := grant.CheckExpiry(r.server.options.Clock()); err != nil {
-		return nil, s3error.New(s3error.ExpiredToken, "%v", err)
 	}
 	return grant, nil
 }

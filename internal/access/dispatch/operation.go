@@ -60,6 +60,11 @@ type call struct {
 	mayHaveExecuted bool
 }
 
+// mayStore reports whether the call is a step of a write. The release of a refused write's blob is none.
+func (c *call) mayStore() bool {
+	return c.method == wire.MethodToken || c.method == wire.MethodPutChunk || c.method == wire.MethodPut || c.method == wire.MethodChangeVersion
+}
+
 // attemptResult is the end of one attempt, or of a config refresh if server is nil.
 type attemptResult struct {
 	candidate
@@ -110,6 +115,11 @@ type operation struct {
 
 // executeCall runs c against its bucket, and returns the version of the config under which it was served.
 func (d *Dispatcher) executeCall(ctx context.Context, c *call) (configVersion uint64, err error) {
+	if c.mayStore() {
+		if err := requester.CheckCredentials(ctx); err != nil {
+			return 0, err
+		}
+	}
 	if c.createdAt = time.Now(); c.config != nil {
 		start, err := d.resolveBoundRoute(ctx, c)
 		if err != nil {

@@ -7,10 +7,11 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 const (
-	maxClockSkew       = 15 * time.Minute
+	maxClockSkew       = auth.MaxClockSkew
 	maxPresignedExpiry = 7 * 24 * time.Hour
 )
 

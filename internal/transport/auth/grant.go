@@ -20,6 +20,8 @@ import (
 const (
 	// MaxGrantLifetime is also the limit of a presigned URL.
 	MaxGrantLifetime = 7 * 24 * time.Hour
+	// MaxClockSkew is how far the clock of a signer or an issuer may differ from that of a node.
+	MaxClockSkew = 15 * time.Minute
 	// MaxSessionTokenLength exceeds the length of a token with the longest bucket name and prefix.
 	MaxSessionTokenLength = 2048
 
@@ -94,10 +96,13 @@ func ParseSessionToken(token string) (*Grant, error) {
 	return grant, nil
 }
 
-// CheckExpiry returns an error from ExpiresAt on.
+// CheckExpiry returns an error from ExpiresAt on, and while more than MaxGrantLifetime remains. An issuer needs no
+// node, so only this check bounds the lifetime.
 func (g *Grant) CheckExpiry(now time.Time) error {
 	if !now.Before(g.ExpiresAt) {
 		return fmt.Errorf("the temporary credentials expired at %s", g.ExpiresAt.Format(time.RFC3339))
+	} else if g.ExpiresAt.Sub(now) > MaxGrantLifetime+MaxClockSkew {
+		return fmt.Errorf("the temporary credentials expire at %s; their lifetime must not exceed %v", g.ExpiresAt.Format(time.RFC3339), MaxGrantLifetime)
 	}
 	return nil
 }
