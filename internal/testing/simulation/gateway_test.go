@@ -42,11 +42,15 @@ type gateway struct {
 	url string
 }
 
-func (s *scenario) startGateway(name string) gateway {
+func (s *scenario) startGateway(name string, modifiers ...func(*s3.Options)) gateway {
 	running := s.getMachine(name).getNode()
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(s.t, err)
-	server, served := s3.NewServer(s3.Options{Dispatcher: running.Dispatcher, Directory: running.Directory, Admin: running.Admin}), make(chan error, 1)
+	options := s3.Options{Dispatcher: running.Dispatcher, Directory: running.Directory, Admin: running.Admin}
+	for _, modify := range modifiers {
+		modify(&options)
+	}
+	server, served := s3.NewServer(options), make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	s.t.Cleanup(func() {
 		assert.NoError(s.t, server.Shutdown(context.Background()))

@@ -20,6 +20,8 @@ func TestSessionTokenRoundTrips(t *testing.T) {
 		require.Equal(t, &grant, parsed)
 		require.NoError(t, parsed.CheckExpiry(issued.ExpiresAt.Add(-1)))
 		require.ErrorContains(t, parsed.CheckExpiry(issued.ExpiresAt), "expired at")
+		require.NoError(t, parsed.CheckExpiry(issued.ExpiresAt.Add(-MaxGrantLifetime-MaxClockSkew)))
+		require.ErrorContains(t, parsed.CheckExpiry(issued.ExpiresAt.Add(-MaxGrantLifetime-MaxClockSkew-1)), "lifetime must not exceed")
 
 		for _, malformed := range []string{"", issued.SessionToken[len(sessionTokenPrefix):], issued.SessionToken + "\n", issued.SessionToken[:40]} {
 			_, err := ParseSessionToken(malformed)
