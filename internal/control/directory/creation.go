@@ -19,8 +19,8 @@ type Creation struct {
 	Destinations []routing.Destination
 	IsHashed     bool
 	Site         routing.Site
-	// IsPublicRead and IgnoresObjectACLs are as in routing.Settings.
-	IsPublicRead, IgnoresObjectACLs bool
+	IsPublicRead bool
+	Ownership    routing.Ownership
 	// AvoidsDestroyedNodes makes a destination that was declared destroyed and does not answer cause a *DestinationError.
 	AvoidsDestroyedNodes bool
 }
@@ -87,9 +87,13 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 	}
 	config.OrderCreationAfter(previous)
 	config.Interval.IsHashed, config.Settings.Site = request.IsHashed, request.Site
-	config.Settings.IsPublicRead, config.Settings.IgnoresObjectACLs = request.IsPublicRead, request.IgnoresObjectACLs
+	config.Settings.IsPublicRead = request.IsPublicRead
+	config.Settings.SetOwnership(request.Ownership)
 	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
 		config.Settings.CreatorKeyID = request.Creator.ID
+	}
+	if previous != nil && request.Creator != nil && !request.Creator.IsClusterAdmin() { // Only a cluster admin may remove a quota.
+		config.Settings.Quota = routing.Quota{MaxBytes: previous.Settings.Quota.MaxBytes, MaxObjects: previous.Settings.Quota.MaxObjects}
 	}
 	return config, nil
 }

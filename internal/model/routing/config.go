@@ -117,13 +117,13 @@ type Settings struct {
 	Generation uint64
 	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
 	CreatorKeyID string
-	// ClusterID is set in the system bucket only. See Config.GetClusterID.
+	// ClusterID is for Config.GetClusterID in the system bucket, and for GetOwnership in any other.
 	ClusterID  uint32
 	Site       Site
 	Versioning Versioning
 	Lifecycle  string // The result of lifecycle.Rules.Encode.
 	Policy     string // The S3 bucket policy, or "". See package policy.
-	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public.
+	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public. See SetOwnership.
 	IgnoresObjectACLs bool
 	Quota             Quota
 }
