@@ -69,7 +69,7 @@ func createStandby(ctx context.Context, request *adminapi.ReplicateRequest, orig
 		return nil, wire.NewError(wire.CodeConflict, "the origin has the role %q; replicate %s instead", site.Role, site.Location)
 	}
 	return createBucket(ctx, directory.Creation{Name: request.Name, RequestID: routing.DrawID[uint64](), IsHashed: origin.IsHashed,
-		IgnoresObjectACLs: true, // The origin may ignore them. Like its ACL and its policy, that setting follows at the handover.
+		Ownership: routing.OwnershipEnforced, // The origin may ignore object ACLs. Like its ACL and its policy, that setting follows at the handover.
 		Site: routing.Site{Role: routing.RoleStandby, Generation: site.Generation + 1, PeerID: origin.BucketID,
 			Location: origin.Location[:min(len(origin.Location), routing.MaxLocationLength)]}})
 }

@@ -137,7 +137,8 @@ func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID,
 		if originSettings != nil {
 			successor.Settings.IsPublicRead, successor.Settings.CORS = originSettings.IsPublicRead, originSettings.CORS
 			successor.Settings.Lifecycle = originSettings.Lifecycle
-			successor.Settings.Policy, successor.Settings.IgnoresObjectACLs = originSettings.Policy, originSettings.IgnoresObjectACLs
+			successor.Settings.Policy = originSettings.Policy
+			successor.Settings.SetOwnership(originSettings.GetOwnership())
 			successor.Settings.Versioning = cmp.Or(originSettings.Versioning, current.Settings.Versioning)
 		}
 		return successor, nil
