@@ -6,6 +6,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -47,12 +48,34 @@ func (r *request) selectObjectACL(isPublic bool) error {
 		return s3error.New(s3error.NotImplemented, "an object cannot be private while the ACL of bucket %q is public-read", r.bucket)
 	case r.operation.options&publicACLOption == 0:
 		return s3error.New(s3error.NotImplemented, "%s does not support %s", r.operation.name, aclHeader)
-	case !r.caller.HasRight(config, directory.Access{Action: directory.ActionModify, Key: r.key}):
-		return s3error.New(s3error.AccessDenied, "the credentials lack the right to make an object public%s", r.caller.DescribeGrant())
-	case config.Settings.IgnoresObjectACLs:
-		return s3error.New(s3error.AccessControlListNotSupported, "bucket %q has the object ownership %s, which turns object ACLs off", r.bucket, enforcedOwnership)
 	}
-	r.objectACL = object.PublicReadACL
+	caller, bucket, key, dispatcher := r.caller, r.bucket, r.key, r.server.options.Dispatcher
+	if err := checkPublishRight(caller, config, key); err != nil {
+		return err
+	}
+	// The ownership may change while the body arrives. The reply to the write's token brings the newest state.
+	r.objectACL, r.ctx = object.PublicReadACL, requester.WithAuthorizer(r.ctx, func(resolved *routing.Config) error {
+		if resolved.Name != bucket {
+			return nil
+		} else if newest := dispatcher.GetNewestState(resolved); newest.GetBucketID() == resolved.GetBucketID() {
+			resolved = newest
+		}
+		return checkPublishRight(caller, resolved, key)
+	})
+	return nil
+}
+
+// checkPublishRight returns an error unless caller may give key the ACL public-read in the bucket of config.
+func checkPublishRight(caller directory.Caller, config *routing.Config, key string) error {
+	switch {
+	case !caller.HasRight(config, directory.Access{Action: directory.ActionModify, Key: key}):
+		return wrapDenial(s3error.New(s3error.AccessDenied, "the credentials lack the right to make an object public%s", caller.DescribeGrant()))
+	case config.Settings.IgnoresObjectACLs:
+		return wrapDenial(s3error.New(s3error.AccessControlListNotSupported, "bucket %q has the object ownership %s, which turns object ACLs off", config.Name, routing.OwnershipEnforced))
+	case !caller.HasRight(config, directory.Access{Action: directory.ActionPublish, Key: key}):
+		return wrapDenial(s3error.New(s3error.AccessDenied, "making an object public needs the admin right on bucket %q, unless its object ownership is %s or %s",
+			config.Name, routing.OwnershipPreferred, routing.OwnershipObjectWriter))
+	}
 	return nil
 }
 

@@ -143,14 +143,15 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	ctx, ignoresObjectACLs := r.beginCommand(), r.Headers.Get(ownershipHeader) == enforcedOwnership
+	ownership, _ := parseOwnership(r.Headers.Get(ownershipHeader)) // checkOptions has refused an invalid header.
+	ctx := r.beginCommand()
 	for range maxCreationAttempts {
-		r.config, err = r.server.options.Admin.CreateBucket(ctx, directory.Creation{Name: r.bucket, Creator: r.caller.Key, IsPublicRead: isPublic, IgnoresObjectACLs: ignoresObjectACLs})
+		r.config, err = r.server.options.Admin.CreateBucket(ctx, directory.Creation{Name: r.bucket, Creator: r.caller.Key, IsPublicRead: isPublic, Ownership: ownership})
 		if wire.GetCode(err) == wire.CodeAlreadyExists {
 			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
 				continue // A deletion has followed the attempt.
 			} else if err == nil && (r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead ||
-				r.Headers.Has(ownershipHeader) && ignoresObjectACLs != r.config.Settings.IgnoresObjectACLs) {
+				r.Headers.Has(ownershipHeader) && ownership != r.config.Settings.GetOwnership()) {
 				err = errExists
 			}
 		}

@@ -7,23 +7,21 @@ import (
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
-// All objects have one owner, so a bucket's object ownership only says whether their ACLs apply.
+const ownershipHeader = "x-amz-object-ownership"
 
-const (
-	ownershipHeader   = "x-amz-object-ownership"
-	enforcedOwnership = "BucketOwnerEnforced"
-	defaultOwnership  = "BucketOwnerPreferred"
-)
-
-func parseOwnership(ownership string) (ignoresObjectACLs bool, err error) {
-	if ownership != enforcedOwnership && ownership != defaultOwnership && ownership != "ObjectWriter" {
-		return false, s3error.New(s3error.InvalidArgument, "object ownership is %q, expected %s, %s or ObjectWriter", ownership, enforcedOwnership, defaultOwnership)
+// parseOwnership returns routing.OwnershipUnset with an error.
+func parseOwnership(name string) (routing.Ownership, error) {
+	ownerships := []routing.Ownership{routing.OwnershipEnforced, routing.OwnershipPreferred, routing.OwnershipObjectWriter}
+	for _, ownership := range ownerships {
+		if name == ownership.String() {
+			return ownership, nil
+		}
 	}
-	return ownership == enforcedOwnership, nil
+	return routing.OwnershipUnset, s3error.New(s3error.InvalidArgument, "object ownership is %q, expected one of %v", name, ownerships)
 }
 
-func (r *request) setOwnership(ignoresObjectACLs bool) error {
-	return r.updateSettings(func(settings *routing.Settings) { settings.IgnoresObjectACLs = ignoresObjectACLs })
+func (r *request) setOwnership(ownership routing.Ownership) error {
+	return r.updateSettings(func(settings *routing.Settings) { settings.SetOwnership(ownership) })
 }
 
 func (r *request) putBucketOwnership() error {
@@ -36,15 +34,15 @@ func (r *request) putBucketOwnership() error {
 	} else if len(input.Ownerships) != 1 {
 		return s3error.New(s3error.MalformedXML, "OwnershipControls has %d rules, expected 1", len(input.Ownerships))
 	}
-	ignoresObjectACLs, err := parseOwnership(input.Ownerships[0])
+	ownership, err := parseOwnership(input.Ownerships[0])
 	if err != nil {
 		return err
 	}
-	return r.setOwnership(ignoresObjectACLs)
+	return r.setOwnership(ownership)
 }
 
 func (r *request) deleteBucketOwnership() error {
-	if err := r.setOwnership(false); err != nil {
+	if err := r.setOwnership(routing.OwnershipUnset); err != nil {
 		return err
 	}
 	return r.writeNoContent()
@@ -54,12 +52,13 @@ func (r *request) getBucketOwnership() error {
 	if err := r.refreshConfig(); err != nil {
 		return err
 	}
-	document, ownership := startDocument("OwnershipControls"), defaultOwnership
-	if r.config.Settings.IgnoresObjectACLs {
-		ownership = enforcedOwnership
+	ownership := r.config.Settings.GetOwnership()
+	if ownership == routing.OwnershipUnset {
+		return s3error.New(s3error.OwnershipControlsNotFound, "bucket %q has no ownership controls", r.bucket)
 	}
+	document := startDocument("OwnershipControls")
 	document.openElement("Rule")
-	document.addText("ObjectOwnership", ownership)
+	document.addText("ObjectOwnership", ownership.String())
 	document.closeElement("Rule")
 	return r.writeDocument(document)
 }

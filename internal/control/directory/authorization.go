@@ -16,7 +16,8 @@ type Action uint8
 // Actions. The zero value needs the highest right.
 const (
 	ActionAdminister  Action = iota
-	ActionModify             // Deletes an object, changes it in place or makes it public.
+	ActionPublish            // Makes an object public by its ACL. The bucket's ownership may allow it to writers.
+	ActionModify             // Deletes an object or changes it in place.
 	ActionUpload             // Includes every step of a multipart upload.
 	ActionReadHistory        // May reveal deleted or replaced objects, or their keys.
 	ActionList
@@ -26,7 +27,7 @@ const (
 	ActionNone   // The handler authorizes the request.
 )
 
-// GetRight returns the right that an access key needs for a.
+// GetRight returns the right that allows a in every bucket.
 func (a Action) GetRight() Right {
 	switch a {
 	case ActionNone:
@@ -55,6 +56,9 @@ type Caller struct {
 
 // HasRight reports whether the caller's own credentials allow access to the bucket of config.
 func (c Caller) HasRight(config *routing.Config, access Access) bool {
+	if access.Action == ActionPublish && config.Settings.GetOwnership().AllowsWriterACLs() {
+		access.Action = ActionModify
+	}
 	return c.Key != nil && c.Key.HasRight(config, access.Action.GetRight()) && c.isGranted(config.Name, access)
 }
 

@@ -55,6 +55,7 @@ var (
 	MethodNotAllowed              = Code{"MethodNotAllowed", 405}
 	MissingContentLength          = Code{"MissingContentLength", 411}
 	NoSuchBucket                  = Code{"NoSuchBucket", 404}
+	OwnershipControlsNotFound     = Code{"OwnershipControlsNotFoundError", 404}
 	NoSuchBucketPolicy            = Code{"NoSuchBucketPolicy", 404}
 	NoSuchCORSConfiguration       = Code{"NoSuchCORSConfiguration", 404}
 	NoSuchKey                     = Code{"NoSuchKey", 404}

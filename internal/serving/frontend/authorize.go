@@ -44,11 +44,18 @@ func describeAccess(request wire.RoutedRequest) directory.Access {
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Key}
 	case *wire.PutRequest:
-		if request.Entry.IsTombstone || request.Entry.IsPublic() {
+		if request.Entry.IsPublic() {
+			return directory.Access{Action: directory.ActionPublish, Key: request.Entry.Key}
+		} else if request.Entry.IsTombstone {
 			return directory.Access{Action: directory.ActionModify, Key: request.Entry.Key}
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Entry.Key}
 	case *wire.ChangeVersionRequest:
+		if request.Action == wire.RestoreVersion {
+			return directory.Access{Action: directory.ActionAdminister, Key: request.Key}
+		} else if request.Action == wire.SetVersionACL && request.Tags != "" {
+			return directory.Access{Action: directory.ActionPublish, Key: request.Key}
+		}
 		return directory.Access{Action: directory.ActionModify, Key: request.Key}
 	}
 	return directory.Access{Action: directory.ActionAdminister}
