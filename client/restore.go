@@ -37,8 +37,8 @@ func (c *Client) Restore(ctx context.Context, bucket string, at time.Time, optio
 	options = cmp.Or(options, &RestoreOptions{})
 	job := restore.Restore{Dispatcher: c.dispatcher, Bucket: bucket, Prefix: options.Prefix, At: at, StateVersion: options.ResumeID}
 	err := job.Check(bound)
-	if err == nil && job.StateVersion == 0 && !options.IsDryRun {
-		job.StateVersion, err = c.admin.StartRestore(bound, bucket)
+	if err == nil && !options.IsDryRun {
+		err = job.Start(bound, c.admin)
 	}
 	if err != nil {
 		return RestoreResult{}, wrapError(ctx, "restore", bucket, options.Prefix, err)

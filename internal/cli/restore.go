@@ -30,10 +30,8 @@ func newRestoreCommand() *cobra.Command {
 		} else if isDryRun {
 			return runUntilCancelled(cmd.Context(), func() error { return printRestorePlan(cmd, job) })
 		}
-		if resumeID == 0 {
-			if job.StateVersion, err = session.admin.StartRestore(cmd.Context(), session.bucket); err != nil {
-				return err
-			}
+		if err := job.Start(cmd.Context(), session.admin); err != nil {
+			return err
 		}
 		return runRestore(cmd, job)
 	})
