@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"sync"
@@ -55,11 +57,23 @@ func (f *auditFile) Write(line []byte) (count int, err error) {
 		err = f.reopen()
 	}
 	if err == nil {
-		count, err = f.file.Write(line)
+		if count, err = f.file.Write(line); err != nil && count > 0 {
+			err = errors.Join(err, removeLastWrite(f.file, count))
+		}
 	}
 	if err != nil {
 		f.warnings.Do(func() { f.logger.Error("audit records go to standard error, because --audit-file fails", "error", err) })
 		return os.Stderr.Write(line)
 	}
 	return count, nil
+}
+
+// removeLastWrite truncates file by the byteCount bytes of a partial line. The next record, which another node may append,
+// would otherwise continue that line.
+func removeLastWrite(file *os.File, byteCount int) error {
+	end, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	return file.Truncate(end - int64(byteCount))
 }
