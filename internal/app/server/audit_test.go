@@ -18,6 +18,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/tools/localcluster"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 )
 
@@ -74,6 +75,38 @@ func TestAuditLogHasAdminActionsByDefault(t *testing.T) {
 	require.Contains(t, text, `"name":"other"`)
 	require.Contains(t, text, fmt.Sprintf(`"arguments":{"access_key":%q,"description":"phone","rights":{"*":"read"}}`, reader.AccessKey))
 	require.NotContains(t, text, reader.SecretKey)
+	require.NotContains(t, text, file.SecretKey)
+}
+
+func TestLogsHaveDeniedCommandsAndNoMisplacedSecret(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{})
+	ctx, file := t.Context(), cluster.File
+	createAdminClient := func(accessKey, secretKey, sessionToken string) *adminapi.Client {
+		credentials, err := rpc.NewClientCredentials(file.CACertificate, accessKey, secretKey)
+		if err == nil && sessionToken != "" {
+			credentials, err = credentials.WithSessionToken(sessionToken)
+		}
+		require.NoError(t, err)
+		pool := rpc.NewPool(rpc.PoolOptions{Credentials: credentials})
+		t.Cleanup(pool.Close)
+		admin := adminapi.NewClient(pool, file.ListAddresses())
+		admin.Timeout = waitTimeout // The command line has one, which makes a ping precede each command.
+		return admin
+	}
+	issued, err := auth.IssueCredentials(auth.Grant{ParentKey: file.AccessKey, Bucket: bucketName, MayRead: true}, file.SecretKey, time.Hour)
+	require.NoError(t, err)
+	require.Error(t, createAdminClient(issued.AccessKey, issued.SecretKey, issued.SessionToken).RemoveNode(ctx, "node-1"))
+	require.Error(t, cluster.admin.RevokeKey(ctx, file.SecretKey))
+	require.Error(t, createAdminClient(file.SecretKey, file.AccessKey, "").RemoveNode(ctx, "node-1"))
+
+	var text string
+	var summaries []string
+	for deadline := time.Now().Add(waitTimeout); !strings.Contains(text, "for access key"); time.Sleep(10 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no node has logged the failed handshake")
+		text, summaries = readAuditLog(t, cluster.GetLogPath("node-1"), cluster.GetLogPath("node-2"), cluster.GetLogPath("node-3"))
+	}
+	require.Subset(t, summaries, []string{issued.AccessKey + " node.remove / access denied", file.AccessKey + " key.revoke / not found"})
+	require.Contains(t, text, fmt.Sprintf(`"parent_key":%q`, file.AccessKey))
 	require.NotContains(t, text, file.SecretKey)
 }
 

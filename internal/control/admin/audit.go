@@ -9,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/audit"
 	"github.com/reelhouse/reelstore/internal/control/webhook"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -26,11 +27,13 @@ const maxRefusedArgumentBytes = 4 << 10
 
 // auditOperation records a command on the node that its client has called.
 func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, reply []byte, err error) {
-	isInternal := s.operations[envelope.Operation].accessLevel == forPeers && envelope.Operation != adminapi.OperationInitialize
-	if isInternal || envelope.IsForwarded || slices.Contains(unauditedOperations, envelope.Operation) {
+	current, isKnown := s.operations[envelope.Operation]
+	isInternal := current.accessLevel == forPeers && call.Principal.IsPeer && envelope.Operation != adminapi.OperationInitialize
+	if !isKnown || isInternal || envelope.IsForwarded || slices.Contains(unauditedOperations, envelope.Operation) {
 		return
 	}
-	record := audit.Record{Protocol: "admin", Operation: envelope.Operation, AccessKey: envelope.AccessKey, Outcome: audit.OutcomeOK}
+	record := audit.Record{Protocol: "admin", Operation: envelope.Operation, AccessKey: envelope.AccessKey,
+		ParentKey: call.Principal.Grant.GetParentKey(), Outcome: audit.OutcomeOK}
 	if err == nil || len(call.Body) <= maxRefusedArgumentBytes {
 		decoder := json.NewDecoder(bytes.NewReader(call.Body))
 		decoder.UseNumber()
@@ -41,6 +44,9 @@ func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, re
 		}
 		if address, isString := record.Arguments["url"].(string); isString {
 			record.Arguments["url"] = webhook.RedactURL(address)
+		}
+		if id, isString := record.Arguments["access_key"].(string); isString {
+			record.Arguments["access_key"] = auth.RedactUnlessAccessKey(id)
 		}
 	}
 	var created adminapi.Key

@@ -100,6 +100,16 @@ func (s *Service) listOperations() map[string]operation {
 }
 
 func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *adminapi.Envelope) (wire.Reply, error) {
+	if !call.Principal.IsPeer {
+		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
+	}
+	if call.Principal.Grant != nil && envelope.Operation == adminapi.OperationPing { // A client sends its command only after a ping.
+		return wire.Reply{Message: new(adminapi.Challenge)}, nil
+	} else if call.Principal.Grant != nil {
+		err := wire.NewError(wire.CodeDenied, "temporary credentials cannot inspect or administer buckets or the cluster")
+		s.auditOperation(call, envelope, nil, err)
+		return wire.Reply{}, err
+	}
 	if envelope.ChallengeID != 0 {
 		return s.commands.resumeCommand(call, envelope.ChallengeID)
 	}
@@ -110,9 +120,6 @@ func (s *Service) serveCall(ctx context.Context, call *rpc.Call, envelope *admin
 	// The node's copy of the directory cannot advance while its disk hangs, so the caller must try another node.
 	if err := s.local.checkDisk(); err != nil && current.accessLevel != forPeers {
 		return wire.Reply{}, err
-	}
-	if !call.Principal.IsPeer {
-		envelope.IsForwarded, envelope.AccessKey = false, call.Principal.AccessKey
 	}
 	authorize := func(ctx context.Context) (caller, error) {
 		return s.authorizeCaller(ctx, call.Principal.IsPeer && envelope.AccessKey == "", envelope, current.accessLevel)

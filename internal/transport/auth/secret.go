@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 )
 
@@ -69,6 +70,17 @@ func (s Secret) DeriveKey(purpose string) []byte {
 func GenerateAccessKey() (id, secret string) {
 	random := GenerateSecret()
 	return accessKeyPrefix + rand.Text()[:18], formatSecretKey(random[:])
+}
+
+var accessKeyPattern = regexp.MustCompile("^((" + accessKeyPrefix + "|" + temporaryKeyPrefix + ")[A-Z2-7]{18})?$")
+
+// RedactUnlessAccessKey returns text for a log if it is empty or has the form of an access key ID. Any other text that a
+// user has passed as an ID may be a secret key.
+func RedactUnlessAccessKey(text string) string {
+	if !accessKeyPattern.MatchString(text) {
+		return redactedText
+	}
+	return text
 }
 
 // formatSecretKey adds a prefix, which keeps a command line from parsing the secret as a flag.

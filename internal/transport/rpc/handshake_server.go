@@ -15,6 +15,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/base/rawio"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 // lingerTimeout is how long a refused connection stays open, since closing it with unread input would reset it and could
@@ -177,7 +178,7 @@ func (h *serverHandshake) verifyIdentity(link *link) (*session, error) {
 	if lookupErr != nil {
 		status, err = statusKeyUnconfirmed, lookupErr
 	} else if !hmac.Equal(expected, proof) || !isKnown {
-		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, result.principal.AccessKey)
+		status, err = statusUnauthenticated, fmt.Errorf("%w for access key %q", ErrUnauthenticated, auth.RedactUnlessAccessKey(result.principal.AccessKey))
 	}
 	_, writeErr := link.stream.Write([]byte{byte(status)})
 	if err = errors.Join(err, writeErr, link.socket.flushBlocking()); status != statusAccepted {

@@ -62,8 +62,8 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 		err = NewError(CodeInvalid, "unknown method %d", call.Method)
 	case IsPeerMethod(call.Method) && !call.Principal.IsPeer:
 		err = NewError(CodeDenied, "method %d requires the cluster secret", call.Method)
-	case call.Principal.Grant != nil && (call.Method == MethodAdmin || call.Method == MethodInspect):
-		err = NewError(CodeDenied, "temporary credentials cannot inspect or administer buckets or the cluster")
+	case call.Principal.Grant != nil && call.Method == MethodInspect:
+		err = NewError(CodeDenied, "temporary credentials cannot inspect buckets")
 	default:
 		ctx := &deadlineContext{parent: ctx, deadline: ComputeDeadline(call)}
 		reply, err = handle(ctx, call)
