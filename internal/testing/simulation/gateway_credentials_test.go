@@ -97,7 +97,7 @@ func (g gateway) createForm(key *adminapi.Key) heldRequest {
 }
 
 func TestHeldRequestStoresNothingAfterRevocation(t *testing.T) {
-	s := startSizedGatewayScenario(t, 5)
+	s := startGatewayScenario(t)
 	recorder := &lookupRecorder{Directory: s.getMachine("e").getNode().Directory}
 	owner, g := s.createKey(mainBucket, adminapi.RightAdmin), s.startGateway("e", func(options *s3.Options) { options.Directory = recorder })
 	revoked := s.createKey(directory.AllBuckets, adminapi.RightAdmin)
@@ -133,7 +133,7 @@ func TestHeldRequestStoresNothingAfterRevocation(t *testing.T) {
 }
 
 func TestHeldPutStoresNothingAfterExpiry(t *testing.T) {
-	s := startSizedGatewayScenario(t, 5)
+	s := startGatewayScenario(t)
 	var clockOffset atomic.Int64
 	recorder := &lookupRecorder{Directory: s.getMachine("e").getNode().Directory}
 	parent, g := s.createKey(mainBucket, adminapi.RightWrite), s.startGateway("e", func(options *s3.Options) {
