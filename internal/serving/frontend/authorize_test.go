@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/auth"
@@ -67,7 +68,7 @@ func (f *fixture) testGrants(t *testing.T) {
 		{wire.MethodExport, &wire.ExportRequest{Target: target, BucketID: f.config.GetBucketID(), Key: "key"}, nil, ""},
 		{wire.MethodGetBatch, &wire.GetBatchRequest{Target: target, Queries: []wire.BatchQuery{{Key: "key"}}}, nil, ""},
 		{wire.MethodInspect, &wire.InspectRequest{PartitionID: target.PartitionID, Prefix: "key", Limit: 1}, nil, ""},
-		{wire.MethodAdmin, &wire.LookupRequest{}, nil, ""},
+		{wire.MethodAdmin, &adminapi.Envelope{Operation: adminapi.OperationListNames}, []byte("{}"), ""},
 	} {
 		for name, pool := range pools {
 			for _, address := range []string{f.source, f.forwarder} {
