@@ -6,6 +6,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -16,12 +17,15 @@ type admittedRequest struct {
 	routingKey   string
 	namedVersion uint64
 	isForwarded  bool
+	grant        *auth.Grant        // Not nil for temporary credentials.
+	request      wire.RoutedRequest // May be nil unless isForwarded.
 }
 
 // admitRequest applies the stale-client rule and checks that principal may send request.
 func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, request wire.RoutedRequest) (admittedRequest, error) {
 	target, access := *request.GetTarget(), describeAccess(request)
-	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.PartitionID)}
+	admitted := admittedRequest{namedVersion: target.ConfigVersion, isForwarded: target.MayForward && !f.isServingSource(target.PartitionID),
+		grant: principal.Grant, request: request}
 	var err error
 	if admitted.isForwarded {
 		admitted.config, err = f.findForwardingConfig(ctx, target.PartitionID)
@@ -38,6 +42,7 @@ func (f *Frontend) admitRequest(ctx context.Context, principal rpc.Principal, re
 	if revealed.PartitionID == target.PartitionID && revealed.WasRenamedSince(target.ConfigVersion) { // The client must look its name up again (R13).
 		return admitted, wire.NewError(wire.CodeNoSuchBucket, "bucket ID %s no longer has the name of config version %d", revealed.GetBucketID(), target.ConfigVersion)
 	}
+	clampPosition(request, principal.Grant, revealed.Interval)
 	if admitted.routingKey = request.ComputeRoutingKey(revealed.Interval); err == nil && admitted.isForwarded {
 		admitted.config = f.getNewestConfig(admitted)
 		revealed = admitted.config

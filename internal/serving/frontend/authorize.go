@@ -16,7 +16,7 @@ var locateAccess = directory.Access{Action: directory.ActionLocate}
 // describeAccess returns what request does. A request that is not listed needs the admin right.
 //
 // The key of a chunk request is the client's claim. A blob's ID is random, and only its uploader and the readers of its
-// object learn it, so it names only bytes that the client was already allowed to have.
+// object learn it. Temporary credentials learn it only for that key: see maskBlobIDs.
 func describeAccess(request wire.RoutedRequest) directory.Access {
 	switch request := request.(type) {
 	case *wire.GetRequest:

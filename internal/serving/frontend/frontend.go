@@ -5,6 +5,7 @@ package frontend
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -51,6 +52,8 @@ type Frontend struct {
 	slowReports    slowReports
 	steal          stealGauge
 	openBlobs      openBlobTable
+
+	plainBlobIDDeadline atomic.Pointer[time.Time] // See plainBlobIDTimeout.
 }
 
 // New returns a Frontend.
@@ -74,7 +77,7 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPrefetch, f.servePrefetch)
 	wire.Register(mux, wire.MethodGet, resolveTarget(f, f.serveGet))
 	mux.RegisterNonBlocking(wire.MethodGet, f.tryServeGet)
-	wire.Register(mux, wire.MethodGetChunk, resolveTarget(f, f.serveGetChunk))
+	wire.Register(mux, wire.MethodGetChunk, resolveTarget(f, f.serveMaskedChunk))
 	wire.Register(mux, wire.MethodChunkToken, f.serveChunkToken)
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)
 	wire.Register(mux, wire.MethodRenewBlob, f.serveRenewBlob)

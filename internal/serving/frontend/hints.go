@@ -32,6 +32,9 @@ func (f *Frontend) completeReply(admitted admittedRequest, reply wire.Reply, err
 	if config.Version >= admitted.namedVersion { // Otherwise the client would apply the indexes to other sources.
 		status.Hints = f.createHints(config, admitted.isForwarded)
 	}
+	if admitted.grant.GetPrefix() != "" {
+		return f.restrictReply(admitted, reply, err)
+	}
 	return reply, err
 }
 

@@ -97,6 +97,12 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		request.KnownVersion = 0
 	}
 	config, err := f.options.Directory.Lookup(ctx, *request)
+	if err == nil && request.RoutingKey != "" { // "" selects the root.
+		if clamped := config.Interval.ClampToPrefix(request.RoutingKey, call.Principal.Grant.GetPrefix()); clamped != request.RoutingKey {
+			request.RoutingKey = clamped
+			config, err = f.options.Directory.Lookup(ctx, *request)
+		}
+	}
 	if err != nil {
 		failure := *wire.GetStatus(err)
 		failure.Config = nil // A deleted config is not needed, and the principal may have no right to see it.

@@ -60,7 +60,7 @@ func (f *Frontend) tryAdmitRequest(principal rpc.Principal, target wire.Target, 
 	if local := f.options.Replicas.GetReplica(target.PartitionID); local != nil {
 		if config := local.GetConfig(); config.Version >= target.ConfigVersion && !config.WasRenamedSince(target.ConfigVersion) && f.hasKnownRight(principal, config, access) &&
 			f.options.Directory.FindOverridingConfig(config) == nil {
-			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion}
+			return local, admittedRequest{config: config, namedVersion: target.ConfigVersion, grant: principal.Grant}
 		}
 	}
 	return nil, admittedRequest{}

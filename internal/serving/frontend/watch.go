@@ -53,6 +53,9 @@ func (h *watchHandlers) serveWatch(ctx context.Context, call *rpc.Call, request 
 	default:
 		reply.Message, err = changes.RunRound(ctx, h.options.Coordinator, admitted.config, request)
 	}
+	if err == nil { // The round may have read a write that followed a revocation.
+		err = h.authorizeBucket(ctx, call.Principal, admitted.config, describeAccess(request))
+	}
 	return h.completeReply(admitted, reply, err)
 }
 

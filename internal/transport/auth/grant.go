@@ -115,6 +115,14 @@ func (g *Grant) GetParentKey() string {
 	return g.ParentKey
 }
 
+// GetPrefix returns "" if g is nil.
+func (g *Grant) GetPrefix() string {
+	if g == nil {
+		return ""
+	}
+	return g.Prefix
+}
+
 func (g *Grant) String() string {
 	verbs := "read and upload"
 	if !g.MayUpload {

@@ -68,6 +68,9 @@ func (m *Mux) ServeCall(ctx context.Context, call *rpc.Call) {
 		ctx := &deadlineContext{parent: ctx, deadline: ComputeDeadline(call)}
 		reply, err = handle(ctx, call)
 		ctx.cancel()
+		if prefix := call.Principal.Grant.GetPrefix(); prefix != "" {
+			err = ClipConfigs(prefix, &reply, err)
+		}
 	}
 	call.Respond(EncodeResponse(&reply, err))
 }
