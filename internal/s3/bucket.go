@@ -46,9 +46,15 @@ func (r *request) refreshConfig() (err error) {
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {
-	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
+	var updated routing.Settings
+	err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, func(settings *routing.Settings) {
+		update(settings)
+		updated = *settings
+	})
+	if err != nil {
 		return err
 	}
+	r.auditAccessSettings(&updated)
 	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.
 	return nil
 }

@@ -19,6 +19,7 @@ does not list needs the admin right, and so does an S3 operation without an acti
 A chunk request names a key and a blob, and no source knows whether they belong together. A check would need a quorum read for each
 MiB, and would fail for a noncurrent version or after an overwrite. Blob IDs have 128 random bits, and only the uploader and the
 readers of an object learn them. So the ID is treated as the proof, and the key only has to be within the grant.
+An ID outlasted a revocation, so temporary credentials now get it [encrypted for its key](prefix-view.md).
 
 ## Object ACLs
 

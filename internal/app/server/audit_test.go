@@ -78,7 +78,7 @@ func TestAuditLogHasAdminActionsByDefault(t *testing.T) {
 	require.NotContains(t, text, file.SecretKey)
 }
 
-func TestLogsHaveDeniedCommandsAndNoMisplacedSecret(t *testing.T) {
+func TestLogsHaveDenialsAndPoliciesButNoMisplacedSecret(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	ctx, file := t.Context(), cluster.File
 	createAdminClient := func(accessKey, secretKey, sessionToken string) *adminapi.Client {
@@ -96,6 +96,8 @@ func TestLogsHaveDeniedCommandsAndNoMisplacedSecret(t *testing.T) {
 	issued, err := auth.IssueCredentials(auth.Grant{ParentKey: file.AccessKey, Bucket: bucketName, MayRead: true}, file.SecretKey, time.Hour)
 	require.NoError(t, err)
 	require.Error(t, createAdminClient(issued.AccessKey, issued.SecretKey, issued.SessionToken).RemoveNode(ctx, "node-1"))
+	require.NoError(t, cluster.newS3Client(t, 1, nil).SetBucketPolicy(ctx, bucketName,
+		`{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*","Action":"s3:GetObject","Resource":"arn:aws:s3:::clips/public/*"}]}`))
 	require.Error(t, cluster.admin.RevokeKey(ctx, file.SecretKey))
 	require.Error(t, createAdminClient(file.SecretKey, file.AccessKey, "").RemoveNode(ctx, "node-1"))
 
@@ -107,6 +109,7 @@ func TestLogsHaveDeniedCommandsAndNoMisplacedSecret(t *testing.T) {
 	}
 	require.Subset(t, summaries, []string{issued.AccessKey + " node.remove / access denied", file.AccessKey + " key.revoke / not found"})
 	require.Contains(t, text, fmt.Sprintf(`"parent_key":%q`, file.AccessKey))
+	require.Contains(t, text, "arn:aws:s3:::clips/public/*")
 	require.NotContains(t, text, file.SecretKey)
 }
 
