@@ -8,6 +8,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -77,6 +78,19 @@ func checkPublishRight(caller directory.Caller, config *routing.Config, key stri
 			config.Name, routing.OwnershipPreferred, routing.OwnershipObjectWriter))
 	}
 	return nil
+}
+
+// checkUploadACL keeps a writer from completing a public upload once the bucket's ownership no longer allows that. The
+// read of upload has brought the bucket's state.
+func (r *request) checkUploadACL(upload *multipart.Upload) error {
+	if entry := (object.Entry{Attributes: upload.GetAttributes()}); !entry.IsPublic() {
+		return nil
+	}
+	config := r.server.options.Dispatcher.GetNewestState(r.config)
+	if config.Settings.GetOwnership().AllowsWriterACLs() || r.caller.HasRight(config, adminAccess) {
+		return nil
+	}
+	return checkPublishRight(r.caller, config, r.key)
 }
 
 // addObjectACL completes the attributes of a new object.

@@ -94,7 +94,7 @@ func (r *request) completeUpload() error {
 		// Only an open upload is finalized. The object that violates the condition may be that of an earlier attempt.
 		finalize := func(upload *multipart.Upload, parts []multipart.Part) ([]object.Attribute, error) {
 			attributes, err := completion.verifyParts(upload, parts)
-			return attributes, cmp.Or(err, violation)
+			return attributes, cmp.Or(r.checkUploadACL(upload), err, violation)
 		}
 		options.BeforeOverwrite = r.checkWithoutProbe // The decision follows the token, and probes the client.
 		result, err = r.server.uploads.Complete(r.createWaitContext(r.probeClient), name, references, multipart.CompleteOptions{Write: options, Finalize: finalize})

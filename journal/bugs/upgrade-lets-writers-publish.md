@@ -8,7 +8,8 @@ created with `BucketOwnerEnforced`.
 **Cause.** That release stored no ownership, and the zero value of the new field turned object ACLs on for every writer.
 
 **Fix.** Publishing is `ActionPublish`, over both protocols. It needs the admin right, unless the admin has set `BucketOwnerPreferred` or
-`ObjectWriter`. Existing ACLs still apply. An upload is checked again under the state that its token brings.
+`ObjectWriter`. Existing ACLs still apply. An upload is checked again under the state that its token brings, and a
+multipart upload at its completion.
 The [design](../designs/object-ownership.md) has the options.
 
 **Cost.** Writers that publish need their bucket's ownership set, even if it was set on fbce5825, which did not store those two values.

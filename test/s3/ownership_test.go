@@ -59,7 +59,10 @@ func TestOwnershipDecidesWhetherWriterPublishes(t *testing.T) {
 		require.Equal(t, test.ownership, output.OwnershipControls.Rules[0].ObjectOwnership)
 		checkPublishing(test.expectedCode)
 	}
+	completion := uploadParts(t, writer, s3.CreateMultipartUploadInput{Bucket: &bucket, Key: new("late"), ACL: public}, createData(100))
 	requireSuccess(owner.DeleteBucketOwnershipControls(ctx, &s3.DeleteBucketOwnershipControlsInput{Bucket: &bucket}))
+	_, err := writer.CompleteMultipartUpload(ctx, completion)
+	require.Equal(t, "AccessDenied", getErrorCode(err))
 	checkUnsetOwnership()
 	checkAnonymousReads(t, bucket, http.StatusOK, "/put", "/copy")
 }
