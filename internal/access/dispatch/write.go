@@ -51,6 +51,8 @@ type WriteOptions struct {
 	// ImportID and ImportedModifiedAt are as in wire.TokenRequest. Only a peer may set them.
 	ImportID           uint64
 	ImportedModifiedAt int64
+	// StateVersionLimit is as in wire.TokenRequest.
+	StateVersionLimit uint64
 	// InlineBody is the body to which CreateToken binds the token. Write ignores it.
 	InlineBody []byte
 	// PriorityDuration is for CreateToken after a lost race; see ComputePriorityDuration. Write sets it by itself.
@@ -229,7 +231,7 @@ func (d *Dispatcher) createToken(ctx context.Context, bucket string, entry *obje
 	}
 	token, err := d.requestTokenInTurn(ctx, bucket, wire.TokenRequest{Key: entry.Key, Digest: entry.ComputeDigest(options.InlineBody), Condition: options.Condition,
 		ShouldReserve: options.ShouldReserve, Write: kind, PriorityMillis: uint32(options.PriorityDuration.Milliseconds()),
-		ImportID: options.ImportID, ImportedModifiedAt: options.ImportedModifiedAt, Size: size}, deadline)
+		ImportID: options.ImportID, ImportedModifiedAt: options.ImportedModifiedAt, Size: size, StateVersionLimit: options.StateVersionLimit}, deadline)
 	if err == nil { // The token's reply has brought the newest config.
 		err = d.checkSharedBlobs(bucket, entry, options)
 	}

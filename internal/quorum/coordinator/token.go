@@ -25,6 +25,9 @@ func (c *Coordinator) CreateToken(ctx context.Context, config *routing.Config, r
 		if err := checkWriteRole(config, request.Key); err != nil {
 			return err
 		}
+		if request.StateVersionLimit != 0 && config.StateVersion >= request.StateVersionLimit {
+			return wire.NewError(wire.CodePreconditionFailed, "bucket %s has state version %d, expected one below %d", config.Name, config.StateVersion, request.StateVersionLimit)
+		}
 		if dependsOnBase(config, request) {
 			if err := c.importIfUnwritten(ctx, config, request.Key); err != nil {
 				return err

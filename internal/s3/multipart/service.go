@@ -56,6 +56,8 @@ type Service struct {
 	Dispatcher  Dispatcher
 	Clock       clock.Clock
 	MinPartSize int64 // Of every part but the last.
+
+	stateVersionLimit uint64 // For the writes of records; see wire.TokenRequest.
 }
 
 // Part is one uploaded part.
@@ -201,7 +203,7 @@ func (s *Service) replaceRecord(ctx context.Context, upload *Upload, record obje
 // writeRecord is replaceRecord with dispatch.WriteOptions.NeedsObjectSpace.
 func (s *Service) writeRecord(ctx context.Context, upload *Upload, record object.Entry, needsObjectSpace bool) (*Upload, error) {
 	options := createCommandOptions(ctx, wire.Condition{Kind: wire.IfVersion, Version: upload.record.Version})
-	options.NeedsObjectSpace = needsObjectSpace
+	options.NeedsObjectSpace, options.StateVersionLimit = needsObjectSpace, s.stateVersionLimit
 	result, err := s.Dispatcher.Write(ctx, upload.Bucket, &record, nil, options)
 	switch wire.GetCode(err) {
 	case wire.CodeOK:
@@ -220,6 +222,14 @@ func (s *Service) discardUpload(ctx context.Context, upload *Upload) (isDiscarde
 		_ = s.deleteParts(ctx, upload.Name) // After a failure, the Sweeper deletes them.
 	}
 	return replaced != nil, err
+}
+
+// expireUpload is discardUpload, but does nothing once the bucket's settings are newer than those with stateVersion (B1).
+func (s *Service) expireUpload(ctx context.Context, upload *Upload, stateVersion uint64) error {
+	conditional := *s
+	conditional.stateVersionLimit = stateVersion + 1
+	_, err := conditional.discardUpload(ctx, upload)
+	return err
 }
 
 // Abort ends an upload and frees its parts. It returns ErrNoSuchUpload if a Complete came first.

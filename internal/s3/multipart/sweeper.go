@@ -237,12 +237,12 @@ func (p *partitionSweep) sweepRecord(ctx context.Context, name Name, row *wire.R
 	case upload.getState() == stateDecided:
 		_, err = p.service.finishDecision(ctx, upload, nil)
 		if err != nil && p.isDue(max(p.computeExpiryDelay(name), time.Unix(0, upload.record.ModifiedAt).Add(p.options.Expiry).Sub(p.now))) {
-			_, err = p.service.discardUpload(ctx, upload)
+			err = p.service.expireUpload(ctx, upload, p.config.StateVersion)
 		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {
 			p.dueAt, err = p.uptime+1, nil // One undecidable upload must not block the others.
 		}
 	default:
-		_, err = p.service.discardUpload(ctx, upload)
+		err = p.service.expireUpload(ctx, upload, p.config.StateVersion)
 	}
 	return err
 }

@@ -107,6 +107,8 @@ type TokenRequest struct {
 	// ImportID is not 0 only in the write of an import (R24). The token is refused unless the bucket's settings name that import.
 	ImportID uint64
 	Size     int64 // What the write adds toward a quota, before the entry that it replaces is subtracted.
+	// StateVersionLimit, unless it is 0, makes the request fail with CodePreconditionFailed once the bucket's state version has reached it (B1).
+	StateVersionLimit uint64
 }
 
 // Token fixes the version of one write. Every retry and hedge of that write reuses it.

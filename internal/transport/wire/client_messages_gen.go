@@ -1764,8 +1764,8 @@ func (z *Token) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -1792,6 +1792,7 @@ func (z *TokenRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ImportedModifiedAt)
 	o = msgp.AppendUint64(o, z.ImportID)
 	o = msgp.AppendInt64(o, z.Size)
+	o = msgp.AppendUint64(o, z.StateVersionLimit)
 	return
 }
 
@@ -1918,6 +1919,14 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StateVersionLimit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StateVersionLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1932,6 +1941,6 @@ func (z *TokenRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TokenRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Key) + msgp.ArrayHeaderSize + (32 * (msgp.ByteSize)) + z.Condition.Msgsize() + msgp.BoolSize + z.Write.Msgsize() + msgp.Uint32Size + msgp.Int64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
