@@ -148,6 +148,7 @@ type Site struct {
 	FenceVersion uint64      // In RoleHandingOver, the root's first version with that role. It identifies the attempt.
 	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
+	DetachCount  uint32      // The detachments of the bucket as an origin. Each ends the earlier standbys' right to fence it (R23).
 }
 
 // OperatorAbortReason is the MoveRecord.AbortReason of a move or a split that no fault has aborted.
