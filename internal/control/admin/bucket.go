@@ -53,15 +53,27 @@ func (s *Service) serveDeleteBucket(ctx context.Context, principal caller, reque
 // UpdateSettings changes a bucket's settings by a new config version. update may run several times. The caller has
 // checked the right to do so.
 func (s *Service) UpdateSettings(ctx context.Context, name string, update func(*routing.Settings)) error {
-	_, err := s.updateSettings(ctx, name, update)
+	_, err := s.updateSettings(ctx, name, originScope, update)
 	return err
 }
 
-// updateSettings returns the root's config with the new settings.
-func (s *Service) updateSettings(ctx context.Context, name string, update func(*routing.Settings)) (*routing.Config, error) {
+// settingsScope says where a setting of a standby comes from.
+type settingsScope uint8
+
+const (
+	originScope settingsScope = iota // The copy or the handover replaces it with the origin's.
+	localScope                       // The standby keeps its own.
+)
+
+// updateSettings returns the root's config with the new settings. It refuses a change that the bucket's site role would leave without effect.
+func (s *Service) updateSettings(ctx context.Context, name string, scope settingsScope, update func(*routing.Settings)) (*routing.Config, error) {
 	config, err := s.proposeByName(ctx, name, func(current *routing.Config) (*routing.Config, error) {
 		if current.Status != routing.StatusOpen {
 			return nil, wire.NewError(wire.CodeUnavailable, "bucket %s is %s", name, current.Status)
+		}
+		// The commit of a handover follows any change under its fence, and passes it to the standby.
+		if role := current.Settings.Site.Role; role == routing.RoleHandedOver || role == routing.RoleStandby && scope == originScope {
+			return nil, wire.NewRoleError(current)
 		}
 		settings := current.Settings
 		update(&settings)

@@ -25,7 +25,7 @@ func (s *Service) setQuota(ctx context.Context, principal caller, request *admin
 			return adminapi.Quota{}, wire.NewError(wire.CodeInvalid, "the limit %d is negative; 0 removes a limit", *limit)
 		}
 	}
-	config, err := s.updateSettingsAs(ctx, principal, request.Name, func(settings *routing.Settings) {
+	config, err := s.updateSettingsAs(ctx, principal, request.Name, localScope, func(settings *routing.Settings) {
 		quota := &settings.Quota
 		if limit := request.MaxBytes; limit != nil {
 			quota.MaxBytes, quota.HasReachedBytes = *limit, quota.HasReachedBytes && *limit > 0 && *limit <= quota.MaxBytes
@@ -75,7 +75,7 @@ func planQuota(view monitor.View, partitions []*routing.Config) routing.Quota {
 func (s *Service) replaceQuota(ctx context.Context, root *routing.Config, next routing.Quota) {
 	ctx, cancel := context.WithTimeout(ctx, quotaUpdateTimeout)
 	defer cancel()
-	_, err := s.updateSettings(ctx, root.Name, func(settings *routing.Settings) {
+	_, err := s.updateSettings(ctx, root.Name, localScope, func(settings *routing.Settings) {
 		if settings.Quota == root.Settings.Quota && settings.CreatedAt == root.Settings.CreatedAt {
 			settings.Quota = next
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Service) setVersioning(ctx context.Context, principal caller, request *adminapi.VersioningRequest) (empty, error) {
-	_, err := s.updateSettingsAs(ctx, principal, request.Name, func(settings *routing.Settings) { settings.Versioning = request.GetVersioning() })
+	_, err := s.updateSettingsAs(ctx, principal, request.Name, originScope, func(settings *routing.Settings) { settings.Versioning = request.GetVersioning() })
 	return empty{}, err
 }
 
@@ -20,13 +20,13 @@ func (s *Service) setLifecycle(ctx context.Context, principal caller, request *a
 	if err != nil {
 		return empty{}, wire.WrapInvalid(err)
 	}
-	_, err = s.updateSettingsAs(ctx, principal, request.Name, func(settings *routing.Settings) { settings.Lifecycle = encoded })
+	_, err = s.updateSettingsAs(ctx, principal, request.Name, originScope, func(settings *routing.Settings) { settings.Lifecycle = encoded })
 	return empty{}, err
 }
 
 // startRestore changes no setting. The new state version separates the later writes from the earlier ones without a clock.
 func (s *Service) startRestore(ctx context.Context, principal caller, request *adminapi.BucketRequest) (stateVersion uint64, err error) {
-	config, err := s.updateSettingsAs(ctx, principal, request.Name, func(*routing.Settings) {})
+	config, err := s.updateSettingsAs(ctx, principal, request.Name, originScope, func(*routing.Settings) {})
 	if err != nil {
 		return 0, err
 	}
@@ -34,7 +34,7 @@ func (s *Service) startRestore(ctx context.Context, principal caller, request *a
 }
 
 // updateSettingsAs is updateSettings for a principal that needs the admin right on the bucket.
-func (s *Service) updateSettingsAs(ctx context.Context, principal caller, name string, update func(*routing.Settings)) (*routing.Config, error) {
+func (s *Service) updateSettingsAs(ctx context.Context, principal caller, name string, scope settingsScope, update func(*routing.Settings)) (*routing.Config, error) {
 	if err := routing.ValidateBucketName(name); err != nil {
 		return nil, wire.WrapInvalid(err)
 	}
@@ -42,5 +42,5 @@ func (s *Service) updateSettingsAs(ctx context.Context, principal caller, name s
 		return nil, err
 	}
 	ctx = requester.WithAuthorizer(ctx, func(config *routing.Config) error { return principal.checkResolvedRight(config, directory.RightAdmin) })
-	return s.updateSettings(ctx, name, update)
+	return s.updateSettings(ctx, name, scope, update)
 }
