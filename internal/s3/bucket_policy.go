@@ -19,8 +19,12 @@ func (r *request) getBucketPolicy() error {
 	} else if r.config.Settings.Policy == "" {
 		return s3error.New(s3error.NoSuchBucketPolicy, "bucket %q has no policy", r.bucket)
 	}
+	document, err := policy.ReplaceBucketName(r.config.Settings.Policy, r.bucket) // A handover or a recovery may have changed the name.
+	if err != nil {
+		return err
+	}
 	r.http.SetContentType("application/json")
-	r.http.SetBodyString(r.config.Settings.Policy)
+	r.http.SetBodyString(document)
 	return nil
 }
 
