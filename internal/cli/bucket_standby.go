@@ -76,7 +76,9 @@ func newBucketPromoteCommand() *cobra.Command {
 			case isForced:
 				standby, err = admin.ForcePromotion(cmd.Context(), request.Name)
 			case shouldAbort:
-				standby, err = admin.AbortPromotion(cmd.Context(), request.Name)
+				if standby, err = admin.AbortPromotion(cmd.Context(), request.Name); err == nil && standby.State.IsFinal() {
+					fmt.Fprintf(cmd.ErrOrStderr(), "nothing was aborted: bucket %s is already %s\n", standby.Name, standby.State)
+				}
 			default:
 				if _, err = admin.PromoteBucket(cmd.Context(), request); err == nil {
 					standby, err = waitForStandby(cmd, func(report func(*adminapi.Standby)) (*adminapi.Standby, error) {

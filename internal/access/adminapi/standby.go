@@ -67,11 +67,12 @@ type Standby struct {
 
 // Promotion describes the progress or the result of a handover.
 type Promotion struct {
-	VerifiedCount   int64   `json:"verified_count"` // Versions of objects in the compared listings.
-	GapCount        int64   `json:"gap_count"`      // Entries that the watch should have delivered and had not. They were copied.
-	FenceCount      int     `json:"fence_count"`
-	RefusalSeconds  float64 `json:"refusal_seconds"`   // From the request for the last fence until the standby accepted writes.
-	OpenUploadCount int     `json:"open_upload_count"` // Multipart uploads of the origin before the fence, up to wire.MaxListLimit. They are not copied.
+	VerifiedCount  int64   `json:"verified_count"` // Versions of objects in the compared listings.
+	GapCount       int64   `json:"gap_count"`      // Entries that the watch should have delivered and had not. They were copied.
+	FenceCount     int     `json:"fence_count"`
+	RefusalSeconds float64 `json:"refusal_seconds"` // From the request for the last fence until the standby accepted writes.
+	// OpenUploadCount counts, up to wire.MaxListLimit, the multipart uploads that were not copied because a cluster is below version 5.
+	OpenUploadCount int `json:"open_upload_count"`
 }
 
 // ReplicateRequest creates the standby Name of the bucket OriginName in the cluster Origin, or replaces its addresses and credential.
@@ -109,6 +110,8 @@ type HandoverRequest struct {
 	Location     string              `json:"location,omitempty"`                  // Of the standby.
 	FenceVersion uint64              `json:"fence_version,omitempty"`             // For HandoverCommit.
 	FenceTimeout time.Duration       `json:"fence_timeout_nanoseconds,omitempty"` // For HandoverBegin.
+	// DetachCount is the routing.Site.DetachCount that the origin must have for a fence. Release fbce5825 sends none.
+	DetachCount *uint32 `json:"detach_count,omitempty"`
 }
 
 // HandoverReply describes a chosen config of the origin's root.
@@ -118,6 +121,7 @@ type HandoverReply struct {
 	Settings        routing.Settings    `json:"settings"`
 	Location        string              `json:"location"`          // Of the origin.
 	OpenUploadCount int                 `json:"open_upload_count"` // Only HandoverDescribe sets it.
+	ExportsUploads  bool                `json:"exports_uploads"`   // The origin serves wire.WatchRequest.IsForUploads.
 }
 
 // ReplicateBucket starts the replication, and does not wait for the copy.
@@ -135,7 +139,7 @@ func (c *Client) PromoteBucket(ctx context.Context, request PromoteRequest) (*St
 	return callOperation[Standby](ctx, c, OperationPromoteBucket, request)
 }
 
-// AbortPromotion withdraws the request for a handover. One that the origin has committed still completes.
+// AbortPromotion withdraws the request for a handover. If that has committed, the result has a final state.
 func (c *Client) AbortPromotion(ctx context.Context, name string) (*Standby, error) {
 	return callOperation[Standby](ctx, c, OperationAbortPromotion, BucketRequest{Name: name})
 }

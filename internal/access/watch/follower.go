@@ -66,7 +66,7 @@ func (f *follower) followInterval(ctx context.Context) {
 			finished.reply.Changes = f.removeRepeatedChanges(finished.reply.Changes)
 		} else if wire.GetCode(finished.err) == wire.CodeWrongCluster { // Other intervals may still have changes.
 			select {
-			case f.drained <- finished.err:
+			case f.drained <- finished:
 			case <-ctx.Done():
 			}
 			return

@@ -2,6 +2,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type Options struct {
 	IsFromBeginning bool
 	// IncludesArchive is as in wire.WatchRequest. It must have been set in the watch that has returned Cursor.
 	IncludesArchive bool
+	// IsForUploads is as in wire.WatchRequest. It must have had the same value in the watch that has returned Cursor.
+	IsForUploads bool
 	// OnRetry receives each error after which the watch continues. It may be nil, and may be called concurrently.
 	OnRetry func(error)
 }
@@ -45,6 +48,8 @@ type Batch struct {
 	CaughtUpAt time.Time
 	// HasNewSources means that the sources in Cursor have changed. Without this or Changes, the previous cursor is as good.
 	HasNewSources bool
+	// IsAfterHandover marks a last batch without changes, which only reports the catch-up. Run then returns CodeWrongCluster.
+	IsAfterHandover bool
 }
 
 type watcher struct {
@@ -53,9 +58,9 @@ type watcher struct {
 	cursor        cursor
 	caughtUpAt    map[string]time.Time // By the start of the interval.
 	results       chan result
-	drained       chan error // Receives the CodeWrongCluster of each interval.
-	hasNewSources bool       // Since the last batch.
-	drainedCount  int        // Of the intervals that have no further change, because the bucket has been handed over.
+	drained       chan result // Receives the round of each interval that has ended with CodeWrongCluster.
+	hasNewSources bool        // Since the last batch.
+	drainedCount  int         // Of the intervals that have no further change, because the bucket has been handed over.
 	followers     sync.WaitGroup
 }
 
@@ -70,7 +75,7 @@ type result struct {
 // Run calls deliver for each batch, on the calling goroutine. Once it has found the bucket it retries while the cluster is
 // unavailable. It returns the error of deliver, that of ctx, or a *wire.Status that no retry can cure.
 func Run(ctx context.Context, cluster Cluster, options Options, deliver func(Batch) error) (err error) {
-	w := &watcher{cluster: cluster, options: options, caughtUpAt: make(map[string]time.Time), results: make(chan result), drained: make(chan error),
+	w := &watcher{cluster: cluster, options: options, caughtUpAt: make(map[string]time.Time), results: make(chan result), drained: make(chan result),
 		cursor: cursor{BucketID: options.BucketID, Prefix: options.Prefix, Intervals: []interval{{}}}}
 	if options.Cursor != "" {
 		if w.cursor, err = decodeCursor(options.Cursor); err != nil {
@@ -113,7 +118,8 @@ func (w *watcher) findStart(ctx context.Context) error {
 
 func (w *watcher) createRequest(index int) wire.WatchRequest {
 	covered := w.cursor.Intervals[index]
-	request := wire.WatchRequest{Prefix: w.options.Prefix, From: covered.Start, Epoch: covered.Epoch, Positions: covered.Positions, IncludesArchive: w.options.IncludesArchive}
+	request := wire.WatchRequest{Prefix: w.options.Prefix, From: covered.Start, Epoch: covered.Epoch, Positions: covered.Positions,
+		IncludesArchive: w.options.IncludesArchive, IsForUploads: w.options.IsForUploads}
 	if index+1 < len(w.cursor.Intervals) {
 		request.End = w.cursor.Intervals[index+1].Start
 	}
@@ -175,11 +181,16 @@ func (w *watcher) deliverBatches(ctx context.Context, deliver func(Batch) error)
 			if changes, err = w.collectChanges(ctx, finished); err != nil {
 				return err
 			}
-		case err := <-w.drained:
-			if w.drainedCount++; w.drainedCount == len(w.cursor.Intervals) {
-				return err
+		case finished := <-w.drained:
+			w.caughtUpAt[finished.request.From] = finished.sentAt
+			if w.drainedCount++; w.drainedCount < len(w.cursor.Intervals) {
+				continue
+			} else if !wasCaughtUp {
+				batch := w.createBatch(nil)
+				batch.IsAfterHandover = true
+				err = deliver(batch)
 			}
-			continue
+			return cmp.Or(err, finished.err)
 		case <-emptyBatchDue:
 		case <-ctx.Done():
 			return ctx.Err()

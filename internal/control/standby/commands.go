@@ -7,6 +7,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -16,6 +17,9 @@ import (
 
 // maxSeedCount bounds the origin's addresses in a record, which every node holds.
 const maxSeedCount = 64
+
+// forcedCheckTimeout bounds how long a forced promotion waits to learn whether another standby has replaced the origin.
+const forcedCheckTimeout = time.Second
 
 // Replicate creates a standby with createBucket, and its record. If the standby exists, it replaces the origin's addresses and credential.
 func (s *Service) Replicate(ctx context.Context, request *adminapi.ReplicateRequest,
@@ -31,7 +35,7 @@ func (s *Service) Replicate(ctx context.Context, request *adminapi.ReplicateRequ
 	for _, node := range request.Origin.Nodes[:min(len(request.Origin.Nodes), maxSeedCount)] {
 		created.Origin.Nodes = append(created.Origin.Nodes, clusterfile.Node{Address: node.Address})
 	}
-	origin, err := s.describeOrigin(ctx, created)
+	origin, err := s.callOrigin(ctx, created, adminapi.HandoverDescribe)
 	if err != nil {
 		return nil, err
 	}
@@ -42,10 +46,13 @@ func (s *Service) Replicate(ctx context.Context, request *adminapi.ReplicateRequ
 	if err != nil {
 		return nil, err
 	}
-	created.BucketID, created.OriginID = root.PartitionID, origin.BucketID
+	created.BucketID, created.OriginID, created.OriginDetachCount = root.PartitionID, origin.BucketID, &origin.Settings.Site.DetachCount
 	err = s.records.Update(ctx, root.PartitionID.String(), func(known *record) (*record, error) {
 		if known != nil && known.OriginID == origin.BucketID { // The origin of a forced promotion may return with other addresses.
 			known.JobID, known.Origin, known.OriginName = created.JobID, created.Origin, created.OriginName
+			if known.PromotionID == 0 || known.FinalState != "" { // A pending promotion must not outlast a detachment of the origin.
+				known.OriginDetachCount = created.OriginDetachCount
+			}
 			return known, nil
 		}
 		if root, err = s.options.Reconfigurer.FetchConfig(ctx, root.PartitionID); err != nil {
@@ -74,13 +81,14 @@ func createStandby(ctx context.Context, request *adminapi.ReplicateRequest, orig
 			Location: origin.Location[:min(len(origin.Location), routing.MaxLocationLength)]}})
 }
 
-func (s *Service) describeOrigin(ctx context.Context, known *record) (*adminapi.HandoverReply, error) {
+// callOrigin performs step for a command.
+func (s *Service) callOrigin(ctx context.Context, known *record, step adminapi.HandoverStep) (*adminapi.HandoverReply, error) {
 	origin, err := s.connectToOrigin(known)
 	if err != nil {
 		return nil, err
 	}
 	defer origin.closeTransport()
-	reply, err := origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe})
+	reply, err := origin.handOver(ctx, adminapi.HandoverRequest{Step: step})
 	if wire.GetCode(err) == wire.CodeUnavailable { // The client would take this code for a failure of this node, and try the others.
 		err = wire.NewError(wire.CodePreconditionFailed, "%s", wire.GetStatus(err).Message)
 	}
@@ -116,15 +124,22 @@ func (s *Service) Promote(ctx context.Context, root *routing.Config, maxRefusal 
 		return nil, wire.NewError(wire.CodeInvalid, "the longest refusal is %v, expected %v to %v", maxRefusal, adminapi.MinMaxRefusal, adminapi.MaxMaxRefusal)
 	}
 	err := s.updateRecord(ctx, root, func(known *record) error {
-		if known.FinalState != "" || root.Settings.Site.Role != routing.RoleStandby {
-			return nil
+		if isStandby, err := s.isStandby(ctx, known.BucketID); !isStandby || known.FinalState != "" {
+			return err
 		}
 		if known.MaxRefusal = maxRefusal; known.PromotionID != 0 {
 			return nil
 		}
-		if _, err := s.describeOrigin(ctx, known); err != nil {
+		origin, err := s.callOrigin(ctx, known, adminapi.HandoverDescribe)
+		if err != nil {
 			return wire.NewError(wire.GetCode(err), "%s; if it is lost, use --force", wire.GetStatus(err).Message)
+		} else if err := checkPromotable(origin, known); err != nil {
+			return err
 		}
+		if known.OriginDetachCount == nil { // The worker restarts to get the count.
+			known.JobID, known.OriginDetachCount = routing.DrawID[uint64](), &origin.Settings.Site.DetachCount
+		}
+		known.CopiesUploads = known.CopiesUploads || origin.ExportsUploads && s.options.Directory.GetClusterVersion() >= version.Cluster5
 		known.PromotionID, known.PromotionError = routing.DrawID[uint64](), ""
 		return nil
 	})
@@ -134,13 +149,11 @@ func (s *Service) Promote(ctx context.Context, root *routing.Config, maxRefusal 
 	return s.DescribeStandby(ctx, root)
 }
 
-// AbortPromotion withdraws the request for a handover.
+// AbortPromotion withdraws the request for a handover. If that has committed, it completes the promotion instead.
 func (s *Service) AbortPromotion(ctx context.Context, root *routing.Config) (*adminapi.Standby, error) {
 	err := s.updateRecord(ctx, root, func(known *record) error {
-		if known.PromotionID != 0 {
-			known.PromotionID, known.PromotionError = 0, "an operator has aborted the promotion"
-		}
-		return nil
+		_, err := s.withdrawPromotion(ctx, known, "an operator has aborted the promotion")
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -148,12 +161,20 @@ func (s *Service) AbortPromotion(ctx context.Context, root *routing.Config) (*ad
 	return s.DescribeStandby(ctx, root)
 }
 
-// ForcePromotion fences the origin if that answers, and opens the standby in any case. The worker repeats both until they succeed.
+// ForcePromotion fences the origin if that answers, and opens the standby. The worker repeats both until they succeed. It fails
+// if the origin answers that it has handed over to another bucket.
 func (s *Service) ForcePromotion(ctx context.Context, root *routing.Config) (*adminapi.Standby, error) {
 	var forced *record
 	err := s.updateRecord(ctx, root, func(known *record) error {
-		if forced = known; root.Settings.Site.Role == routing.RoleStandby {
-			known.FinalState = cmp.Or(known.FinalState, adminapi.StandbyForced)
+		forced = known
+		if isStandby, err := s.isStandby(ctx, known.BucketID); !isStandby || known.FinalState != "" {
+			return err
+		}
+		known.FinalState = adminapi.StandbyForced
+		checkCtx, cancel := context.WithTimeout(ctx, forcedCheckTimeout)
+		defer cancel()
+		if origin, err := s.callOrigin(checkCtx, known, adminapi.HandoverDescribe); err == nil {
+			return checkOtherPrimary(origin, known.BucketID)
 		}
 		return nil
 	})
@@ -167,7 +188,7 @@ func (s *Service) ForcePromotion(ctx context.Context, root *routing.Config) (*ad
 		defer origin.closeTransport()
 		fenceErr = s.forceHandover(ctx, origin, root)
 	}
-	if err := s.openStandby(ctx, root.PartitionID, nil); err != nil {
+	if err := s.openWithoutHandover(ctx, forced); err != nil {
 		return nil, err
 	}
 	standby, err := s.DescribeStandby(ctx, root)
@@ -177,18 +198,35 @@ func (s *Service) ForcePromotion(ctx context.Context, root *routing.Config) (*ad
 	return standby, err
 }
 
-// Detach makes a standby, or a bucket that has been handed over, serve every request. It sends nothing to the other cluster.
+// Detach makes a standby or an origin serve every request, independently of the other. It needs the other cluster only to withdraw
+// a promotion that may have committed.
 func (s *Service) Detach(ctx context.Context, root *routing.Config) error {
+	var detached *record
 	err := s.records.Update(ctx, root.PartitionID.String(), func(known *record) (*record, error) {
-		if known != nil {
+		if detached = known; known == nil {
+			return nil, nil
+		}
+		isPromoted, err := s.withdrawPromotion(ctx, known, "an operator has detached the standby")
+		if !isPromoted {
 			known.FinalState = adminapi.StandbyDetached
 		}
-		return known, nil
+		return known, err
 	})
 	if err != nil {
 		return err
+	} else if detached != nil {
+		if err := s.discardUploads(ctx, detached); err != nil {
+			return err
+		}
 	}
-	root, err = s.options.Reconfigurer.Propose(ctx, root.PartitionID, func(current *routing.Config) (*routing.Config, error) { return current.BecomePrimary(), nil })
+	root, err = s.options.Reconfigurer.Propose(ctx, root.PartitionID, func(current *routing.Config) (*routing.Config, error) {
+		role := current.Settings.Site.Role
+		// With a record, the command is meant for the bucket's own origin rather than for its standbys.
+		if role == routing.RoleStandby || role == routing.RolePrimary && detached != nil || s.options.Directory.GetClusterVersion() < version.Cluster5 {
+			return current.BecomePrimary(), nil
+		}
+		return current.DetachOrigin(), nil
+	})
 	if err != nil {
 		return err
 	}

@@ -49,22 +49,28 @@ type pendingBatch struct {
 // in flight then.
 func (w *worker) catchUp(ctx context.Context) error { return w.copyChanges(ctx, ctx, true) }
 
-// copyChanges watches the origin from the worker's cursor, until watchCtx ends or, if endsWhenCaughtUp is set, the watch has
+// copyFeed watches the origin from the worker's cursor, until watchCtx ends or, if endsWhenCaughtUp is set, the watch has
 // caught up. It then finishes the copies that it has started, unless ctx ends. watchCtx must end if ctx does.
-func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp bool) error {
+func (w *worker) copyFeed(ctx, watchCtx context.Context, kind feedKind, endsWhenCaughtUp bool) error {
 	batches, keySlots := make(chan *pendingBatch, maxPendingBatchCount), semaphore.NewWeighted(keyConcurrency)
 	var recorder sync.WaitGroup
 	recorder.Go(func() {
 		for batch := range batches {
 			if batch.copies.Wait(); ctx.Err() == nil { // A copy fails only if ctx ends.
-				w.recordBatch(batch)
+				w.recordBatch(kind, batch)
 			}
 		}
 	})
 	options := watch.Options{Bucket: w.origin.name, BucketID: w.origin.bucketID, Cursor: w.tracker.GetState().Cursor, IsFromBeginning: true,
 		IncludesArchive: true,
 		OnRetry:         func(err error) { w.recordFailure(wrapError(err, "watch the origin")) }}
+	if kind == uploadFeed {
+		options.Cursor, options.IncludesArchive, options.IsForUploads = w.tracker.GetState().UploadCursor, false, true
+	}
 	err := watch.Run(watchCtx, w.origin.dispatcher, options, func(delivered watch.Batch) error {
+		if delivered.IsAfterHandover { // The lag must keep growing, since later writes go to another bucket.
+			return nil
+		}
 		for index := range delivered.Changes {
 			if delivered.Changes[index].Kind == wire.ChangeReset {
 				return errOriginReset
@@ -96,9 +102,11 @@ func (w *worker) copyChanges(ctx, watchCtx context.Context, endsWhenCaughtUp boo
 	return wrapError(err, "watch the origin")
 }
 
-func (w *worker) recordBatch(batch *pendingBatch) {
+func (w *worker) recordBatch(kind feedKind, batch *pendingBatch) {
 	w.tracker.UpdateState(func(current *progress) {
-		if current.Cursor, current.Error = batch.cursor, ""; !batch.caughtUpAt.IsZero() {
+		if kind == uploadFeed {
+			current.UploadCursor = batch.cursor
+		} else if current.Cursor, current.Error = batch.cursor, ""; !batch.caughtUpAt.IsZero() {
 			current.CaughtUpAt = w.service.options.Clock().Add(-time.Since(batch.caughtUpAt)).UTC()
 		}
 	})

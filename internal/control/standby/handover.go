@@ -3,6 +3,7 @@ package standby
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -24,22 +25,27 @@ const (
 // otherwise nil. It withdraws the request after an error that no retry can cure.
 func (w *worker) promoteStandby(ctx context.Context, current mode) (*adminapi.HandoverReply, error) {
 	origin, err := w.runHandover(ctx, current)
-	if wire.GetCode(err) != wire.CodeConflict {
+	if errors.Is(err, errWithdrawn) {
+		return nil, nil
+	} else if wire.GetCode(err) != wire.CodeConflict {
 		return origin, err
 	}
 	w.service.options.Logger.Warn("the promotion of a standby is given up", "bucket", w.getRoot().Name, "error", err)
 	return nil, w.service.records.Update(ctx, w.record.BucketID.String(), func(known *record) (*record, error) {
-		if known != nil && known.PromotionID == current.promotionID {
-			known.PromotionID, known.PromotionError = 0, wire.GetStatus(err).Message
+		if !known.isPromoting(current.promotionID) {
+			return known, nil
 		}
-		return known, nil
+		_, err := w.service.withdrawPromotion(ctx, known, wire.GetStatus(err).Message)
+		return known, err
 	})
 }
 
 func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.HandoverReply, error) {
 	// An earlier worker may have left a fence, or have committed.
-	if origin, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverAbort}); err != nil || w.origin.hasHandedOver(origin) {
+	if origin, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverAbort}); err != nil || hasHandedOver(origin, w.record.BucketID) {
 		return origin, err
+	} else if err := checkPromotable(origin, w.record); err != nil {
+		return nil, err
 	}
 	if w.verifiedPromotionID != current.promotionID {
 		w.tracker.UpdateState(func(known *progress) { known.Promotion = adminapi.Promotion{} })
@@ -52,23 +58,37 @@ func (w *worker) runHandover(ctx context.Context, current mode) (*adminapi.Hando
 		w.verifiedPromotionID = current.promotionID
 	}
 	for w.tracker.GetState().Promotion.FenceCount < maxFenceCount {
-		described, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe})
+		uncopiedUploadCount, err := w.countUncopiedUploads(ctx, current)
 		if err == nil {
 			err = w.reduceLag(ctx, current.maxRefusal)
+		}
+		if err == nil {
+			err = w.confirmPromotion(ctx, current.promotionID)
 		}
 		if err != nil {
 			return nil, err
 		}
 		w.tracker.UpdateState(func(known *progress) {
 			known.Promotion.FenceCount++
-			known.Promotion.OpenUploadCount = described.OpenUploadCount
+			known.Promotion.OpenUploadCount = uncopiedUploadCount
 		})
-		if origin, err := w.tryHandover(ctx, current.maxRefusal); err != nil || w.origin.hasHandedOver(origin) {
+		if origin, err := w.tryHandover(ctx, current); err != nil || hasHandedOver(origin, w.record.BucketID) {
 			return origin, err
 		}
 	}
 	return nil, wire.NewError(wire.CodeConflict, "in %d attempts, the origin's last writes were not copied within the refusal of %v; pause large uploads, or raise --max-refusal",
 		maxFenceCount, current.maxRefusal)
+}
+
+func (w *worker) countUncopiedUploads(ctx context.Context, current mode) (int, error) {
+	if current.copiesUploads {
+		return 0, nil
+	}
+	origin, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe})
+	if err != nil {
+		return 0, err
+	}
+	return origin.OpenUploadCount, nil
 }
 
 // reduceLag catches up repeatedly, until that takes so little time that the writes during it can be copied under the fence.
@@ -86,13 +106,13 @@ func (w *worker) reduceLag(ctx context.Context, maxRefusal time.Duration) error 
 
 // tryHandover fences the origin once, and returns its resulting state. If the final round takes too long, the origin reopens while
 // the round continues.
-func (w *worker) tryHandover(ctx context.Context, maxRefusal time.Duration) (origin *adminapi.HandoverReply, err error) {
+func (w *worker) tryHandover(ctx context.Context, current mode) (origin *adminapi.HandoverReply, err error) {
 	w.fencedAt = time.Now()
-	abortCtx, abortNow := context.WithTimeout(ctx, maxRefusal*3/4) // The rest is for the commit and the opening, or for the abort.
+	abortCtx, abortNow := context.WithTimeout(ctx, current.maxRefusal*3/4) // The rest is for the commit and the opening, or for the abort.
 	defer abortNow()
 	fenced, err := w.origin.handOver(abortCtx, adminapi.HandoverRequest{Step: adminapi.HandoverBegin, Location: w.service.describeLocation(w.getRoot()),
-		FenceTimeout: maxRefusal + fenceGrace})
-	if err == nil && w.origin.hasHandedOver(fenced) {
+		FenceTimeout: current.maxRefusal + fenceGrace})
+	if err == nil && hasHandedOver(fenced, w.record.BucketID) {
 		return fenced, nil
 	}
 	var abort sync.WaitGroup
@@ -105,7 +125,10 @@ func (w *worker) tryHandover(ctx context.Context, maxRefusal time.Duration) (ori
 	if err == nil {
 		err = w.catchUp(ctx)
 	}
-	if err == nil && cancelAbort() {
+	if err == nil && abortCtx.Err() == nil {
+		err = w.recordCommit(ctx, current.promotionID, fenced.Settings.Site.FenceVersion)
+	}
+	if err == nil && abortCtx.Err() == nil && cancelAbort() {
 		return w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverCommit, FenceVersion: fenced.Settings.Site.FenceVersion})
 	}
 	abortNow()
@@ -123,6 +146,14 @@ func (w *worker) completeHandover(ctx context.Context, origin *adminapi.Handover
 	}
 	w.service.options.Logger.Info("a standby has taken over from its origin", "bucket", w.getRoot().Name, "origin", origin.Location)
 	return nil
+}
+
+// openWithoutHandover opens the standby of known, which has a FinalState or is open already.
+func (s *Service) openWithoutHandover(ctx context.Context, known *record) error {
+	if err := s.discardUploads(ctx, known); err != nil {
+		return err
+	}
+	return s.openStandby(ctx, known.BucketID, nil)
 }
 
 // openStandby returns once every partition of the standby refuses imports and accepts writes. It adopts the ACL, the CORS and lifecycle

@@ -20,6 +20,7 @@ type originClient struct {
 	name           string
 	bucketID       routing.PartitionID
 	standbyID      routing.PartitionID
+	detachCount    *uint32 // See record.OriginDetachCount.
 	dispatcher     *dispatch.Dispatcher
 	admin          *adminapi.Client
 	window         *chunkWindow
@@ -37,22 +38,48 @@ func (s *Service) connectToOrigin(known *record) (*originClient, error) {
 	transport = struct{ rpc.Transport }{transport}
 	// The long timeout makes the origin's nodes queue these requests apart from those of its interactive clients.
 	origin := &originClient{name: known.OriginName, bucketID: known.OriginID, standbyID: known.BucketID, closeTransport: closeTransport, window: newChunkWindow(),
-		dispatcher: dispatch.New(dispatch.Options{Transport: transport, Seeds: addresses, Clock: s.options.Clock, Timeout: wire.LongTimeout}),
-		admin:      adminapi.NewClient(transport, addresses)}
+		detachCount: known.OriginDetachCount,
+		dispatcher:  dispatch.New(dispatch.Options{Transport: transport, Seeds: addresses, Clock: s.options.Clock, Timeout: wire.LongTimeout}),
+		admin:       adminapi.NewClient(transport, addresses)}
 	origin.admin.ListKnownAddresses, origin.admin.Timeout = origin.dispatcher.ListKnownAddresses, originCommandTimeout
 	return origin, nil
 }
 
 // handOver completes request with the names of both buckets, and sends it.
 func (o *originClient) handOver(ctx context.Context, request adminapi.HandoverRequest) (*adminapi.HandoverReply, error) {
-	request.Name, request.BucketID, request.StandbyID = o.name, o.bucketID, o.standbyID
+	request.Name, request.BucketID, request.StandbyID, request.DetachCount = o.name, o.bucketID, o.standbyID, o.detachCount
 	reply, err := o.admin.HandOver(ctx, request)
 	return reply, wrapError(err, "the origin")
 }
 
-// hasHandedOver reports whether reply shows that the origin has handed over to this standby.
-func (o *originClient) hasHandedOver(reply *adminapi.HandoverReply) bool {
-	return reply.Settings.Site.Role == routing.RoleHandedOver && reply.Settings.Site.PeerID == o.standbyID
+// hasHandedOver reports whether reply shows that the origin has handed over to standbyID.
+func hasHandedOver(reply *adminapi.HandoverReply, standbyID routing.PartitionID) bool {
+	return reply.Settings.Site.Role == routing.RoleHandedOver && reply.Settings.Site.PeerID == standbyID
+}
+
+// checkOtherPrimary returns CodeConflict if reply shows that the origin has handed over to another bucket than standbyID.
+func checkOtherPrimary(reply *adminapi.HandoverReply, standbyID routing.PartitionID) error {
+	if site := reply.Settings.Site; site.Role == routing.RoleHandedOver && site.PeerID != standbyID {
+		return wire.NewError(wire.CodeConflict, "the origin has been handed over to %s; replicate that bucket instead, or detach this one if that is lost", site.Location)
+	}
+	return nil
+}
+
+// checkDetachCount returns CodeConflict if the origin with site has been detached since it had expectedCount, which may be nil.
+func checkDetachCount(site routing.Site, expectedCount *uint32) error {
+	if expectedCount != nil && site.DetachCount != *expectedCount {
+		return wire.NewError(wire.CodeConflict, "the origin has been detached since this replication was set up, so another bucket may have replaced it; "+
+			"if none has, run `reelstore bucket replicate --from` again")
+	}
+	return nil
+}
+
+// checkPromotable returns CodeConflict unless the origin in reply may hand over to the standby of known.
+func checkPromotable(reply *adminapi.HandoverReply, known *record) error {
+	if hasHandedOver(reply, known.BucketID) {
+		return nil
+	}
+	return cmp.Or(checkOtherPrimary(reply, known.BucketID), checkDetachCount(reply.Settings.Site, known.OriginDetachCount))
 }
 
 // wrapError returns a *wire.Status with the code of err, whose message starts with subject. It returns nil if err is nil.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
@@ -35,7 +36,8 @@ func (s *Service) ServeHandover(ctx context.Context, root *routing.Config, reque
 	if err != nil {
 		return nil, err
 	}
-	reply := &adminapi.HandoverReply{BucketID: root.PartitionID, IsHashed: root.Interval.IsHashed, Settings: root.Settings, Location: s.describeLocation(root)}
+	reply := &adminapi.HandoverReply{BucketID: root.PartitionID, IsHashed: root.Interval.IsHashed, Settings: root.Settings, Location: s.describeLocation(root),
+		ExportsUploads: s.options.Directory.GetClusterVersion() >= version.Cluster5}
 	switch request.Step {
 	case adminapi.HandoverDescribe:
 		reply.OpenUploadCount, err = s.countOpenUploads(ctx, root)
@@ -79,6 +81,11 @@ func planHandover(current *routing.Config, request *adminapi.HandoverRequest) (s
 	}
 	if err != nil {
 		return nil, wire.NewError(wire.CodeConflict, "%v", err)
+	}
+	if successor != nil && (request.Step == adminapi.HandoverBegin || request.Step == adminapi.HandoverForce) {
+		if err := checkDetachCount(current.Settings.Site, request.DetachCount); err != nil {
+			return nil, err
+		}
 	}
 	return successor, nil
 }

@@ -19,7 +19,8 @@ func (s *Service) newTracker(bucketID routing.PartitionID) *assignment.Tracker[p
 // progress is the saved state of a standby's worker. Every worker's cursor follows only copied changes, so one that goes back
 // merely repeats some.
 type progress struct {
-	Cursor string
+	Cursor       string
+	UploadCursor string // Of uploadFeed.
 	// Epoch is the highest of the standby's partitions when Cursor began. A forced recovery raises it, and may lose copied entries.
 	Epoch                  uint64
 	CaughtUpAt             time.Time // See adminapi.Standby.

@@ -52,10 +52,16 @@ type record struct {
 	Origin     clusterfile.File
 	OriginName string
 	OriginID   routing.PartitionID
+	// OriginDetachCount is the origin's routing.Site.DetachCount when an operator last named the origin. It is nil in a record of release fbce5825.
+	OriginDetachCount *uint32
 
 	PromotionID    uint64 // Not 0 while a handover is requested.
 	MaxRefusal     time.Duration
 	PromotionError string
+	// CommitFenceVersion is 0, or the latest fence whose commit a worker may have requested for PromotionID.
+	CommitFenceVersion uint64
+	// CopiesUploads is set by the first promotion for which both clusters have version.Cluster5, and stays set.
+	CopiesUploads bool
 	// FinalState is "", or the state to which an operator has told the bucket to change without a handover.
 	FinalState adminapi.StandbyState
 }

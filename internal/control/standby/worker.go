@@ -49,11 +49,12 @@ func (w *worker) getRoot() *routing.Config {
 
 // mode holds what decides a worker's next step. A change of it ends the current step.
 type mode struct {
-	isStandby   bool
-	epoch       uint64 // See progress.Epoch.
-	promotionID uint64
-	maxRefusal  time.Duration
-	finalState  adminapi.StandbyState
+	isStandby     bool
+	epoch         uint64 // See progress.Epoch.
+	promotionID   uint64
+	maxRefusal    time.Duration
+	finalState    adminapi.StandbyState
+	copiesUploads bool
 }
 
 func (w *worker) getMode() (current mode) {
@@ -62,6 +63,7 @@ func (w *worker) getMode() (current mode) {
 	current.epoch = w.service.options.Directory.GetHighestEpoch(root)
 	if known, isFound := w.service.records.Get(w.record.BucketID.String()); isFound {
 		current.promotionID, current.maxRefusal, current.finalState = known.PromotionID, known.MaxRefusal, known.FinalState
+		current.copiesUploads = known.CopiesUploads
 	}
 	return current
 }
@@ -112,7 +114,7 @@ func (w *worker) prepareStep(ctx context.Context, current mode) (err error) {
 			known.Origin = root.Settings.Site.Location
 		}
 		if current.isStandby && known.Epoch < current.epoch {
-			known.Cursor, known.Epoch, known.CaughtUpAt, w.verifiedPromotionID = "", current.epoch, time.Time{}, 0
+			known.Cursor, known.UploadCursor, known.Epoch, known.CaughtUpAt, w.verifiedPromotionID = "", "", current.epoch, time.Time{}, 0
 		}
 	})
 	if w.origin == nil {
@@ -139,7 +141,7 @@ func (w *worker) runStep(ctx context.Context) (err error) {
 			next := w.getMode()
 			if current.promotionID == 0 && next.promotionID != 0 { // The copies in flight finish first.
 				cancelWatch()
-				next.promotionID, next.maxRefusal = 0, current.maxRefusal
+				next.promotionID, next.maxRefusal, next.copiesUploads = 0, current.maxRefusal, current.copiesUploads
 			}
 			if next != current {
 				return
@@ -153,8 +155,10 @@ func (w *worker) runStep(ctx context.Context) (err error) {
 		err = w.copyChanges(stepCtx, watchCtx, false)
 	}
 	if wire.GetCode(err) == wire.CodeWrongCluster { // The origin may have committed a handover to this bucket, for another worker.
-		if reply, describeErr := w.origin.handOver(stepCtx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe}); describeErr == nil && w.origin.hasHandedOver(reply) {
-			origin = reply
+		if reply, describeErr := w.origin.handOver(stepCtx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe}); describeErr == nil && hasHandedOver(reply, w.record.BucketID) {
+			if known, readErr := w.service.records.Read(stepCtx, w.record.BucketID.String()); readErr == nil && known != nil && known.FinalState != adminapi.StandbyForced {
+				origin = reply
+			}
 		}
 	}
 	if stepCtx.Err() != nil {
@@ -180,7 +184,7 @@ func (w *worker) finishStandby(ctx context.Context) error {
 	if known.FinalState == adminapi.StandbyForced {
 		fenceErr = w.service.forceHandover(ctx, w.origin, w.getRoot())
 	}
-	if err := w.service.openStandby(ctx, known.BucketID, nil); err != nil {
+	if err := w.service.openWithoutHandover(ctx, known); err != nil {
 		return err
 	}
 	w.tracker.UpdateState(func(current *progress) {

@@ -35,6 +35,11 @@ func FormatUploadKey(namespace, key, id string) string {
 	return namespace + key + KeySeparator + id
 }
 
+// IsUploadKey reports whether key is in the namespace of the records or of the parts of uploads.
+func IsUploadKey(key string) bool {
+	return strings.HasPrefix(key, UploadPrefix) || strings.HasPrefix(key, PartPrefix)
+}
+
 // ListRecordPrefixes returns the prefixes of the records of key's uploads, in all disk formats. They also match records of longer keys.
 func ListRecordPrefixes(key string) []string {
 	return slices.Compact([]string{UploadPrefix + EscapeKey(key) + KeySeparator, UploadPrefix + key + KeySeparator})

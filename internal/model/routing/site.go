@@ -82,6 +82,13 @@ func (c *Config) BecomePrimary() *Config {
 	return c.changeSite(Site{})
 }
 
+// DetachOrigin is BecomePrimary, and raises Site.DetachCount.
+func (c *Config) DetachOrigin() *Config {
+	successor := c.changeSite(Site{})
+	successor.Settings.Site.DetachCount++
+	return successor
+}
+
 // StartImport makes the bucket fetch its unwritten keys for the import importID, which replaces any other.
 func (c *Config) StartImport(importID uint64) (*Config, error) {
 	if err := c.checkPrimary(); err != nil {
@@ -113,10 +120,10 @@ func (c *Config) checkPrimary() error {
 	return nil
 }
 
-// changeSite keeps the generation and the import. A forced handover may interrupt that, and a detach resumes it.
+// changeSite keeps the generation, the count of detachments and the import. A forced handover may interrupt that, and a detach resumes it.
 func (c *Config) changeSite(site Site) *Config {
 	settings := c.Settings
-	site.Generation, site.ImportID = settings.Site.Generation, settings.Site.ImportID
+	site.Generation, site.DetachCount, site.ImportID = settings.Site.Generation, settings.Site.DetachCount, settings.Site.ImportID
 	settings.Site = site
 	return c.ChangeSettings(settings)
 }

@@ -69,7 +69,7 @@ func RunRound(ctx context.Context, quorums *coordinator.Coordinator, config *rou
 	reply := &wire.WatchReply{BucketID: config.GetBucketID(), PartitionID: config.PartitionID, Epoch: config.Epoch, End: request.ComputeEnd(config.Interval)}
 	r := &round{quorums: quorums, config: config, view: cmp.Or(config.GetChildView(), config)}
 	r.request = wire.ChangePageRequest{Fence: wire.NewFence(r.view), Prefix: request.Prefix, Positions: request.Positions, IncludesArchive: request.IncludesArchive,
-		Interval: routing.Interval{Start: request.From, End: cmp.Or(reply.End, request.End), IsHashed: config.Interval.IsHashed}}
+		IsForUploads: request.IsForUploads, Interval: routing.Interval{Start: request.From, End: cmp.Or(reply.End, request.End), IsHashed: config.Interval.IsHashed}}
 	if len(request.Positions) > 0 && request.Epoch != config.Epoch {
 		r.request.Positions, reply.Changes = nil, []wire.Change{{Kind: wire.ChangeReset}}
 	}

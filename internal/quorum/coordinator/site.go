@@ -55,8 +55,9 @@ func (c *Coordinator) ListRows(ctx context.Context, config *routing.Config, requ
 
 // Import stores the entry of an origin on a quorum of a standby, unless that holds a higher version (R22).
 func (c *Coordinator) Import(ctx context.Context, config *routing.Config, entry *object.Entry, body []byte) error {
-	isRemovedVersion := entry.IsTombstone && object.IsArchiveKey(entry.Key)
-	if floor := object.GetUpgradeBase(0, config.Settings.Site.Generation); entry.Version.IsZero() || !entry.Version.IsBelow(floor) && !isRemovedVersion {
+	// A removed version has the highest tombstone. The timestamped delete of a part may exceed the floor, and only follows the end of its upload.
+	mayExceedFloor := entry.IsTombstone && object.IsArchiveKey(entry.Key) || object.IsUploadKey(entry.Key)
+	if floor := object.GetUpgradeBase(0, config.Settings.Site.Generation); entry.Version.IsZero() || !entry.Version.IsBelow(floor) && !mayExceedFloor {
 		return wire.NewError(wire.CodeInvalid, "key %q has version %s, expected one between zero and %s", entry.Key, entry.Version, floor)
 	}
 	if err := c.waitForWriteLimit(ctx, config, len(body)); err != nil {

@@ -72,8 +72,11 @@ func (r *Replica) ReadChangePage(config *routing.Config, request *wire.ChangePag
 }
 
 func isWatchedKey(request *wire.ChangePageRequest, key string) bool {
-	return key != "" && (!object.IsHiddenKey(key) || request.IncludesArchive && object.IsArchiveKey(key)) &&
-		strings.HasPrefix(key, request.Prefix) && request.Interval.ContainsKey(key)
+	isSelected := key != "" && (!object.IsHiddenKey(key) || request.IncludesArchive && object.IsArchiveKey(key))
+	if request.IsForUploads {
+		isSelected = object.IsUploadKey(key)
+	}
+	return isSelected && strings.HasPrefix(key, request.Prefix) && request.Interval.ContainsKey(key)
 }
 
 func (r *Replica) listAcceptedChanges(sourceID routing.SourceID, request *wire.ChangePageRequest) (changes []wire.ChangeRow, isComplete bool) {

@@ -42,9 +42,27 @@ func (r Resolver) CheckDecision(ctx context.Context, config *routing.Config, req
 		})
 	}
 	if isDecided {
-		return nil
+		return r.refuseCopiedDecision(ctx, config, request)
 	}
 	return cmp.Or(err, error(wire.NewError(wire.CodeInvalid, "the write token was not issued for this bucket, key and content")))
+}
+
+// refuseCopiedDecision returns an error if the decision of request was made in the bucket's origin (R23). No write of this bucket competes
+// in its instance, so it is never written here. It is void, which CodeConflict reports, unless the key has reached its version.
+func (r Resolver) refuseCopiedDecision(ctx context.Context, config *routing.Config, request *wire.PutRequest) error {
+	site, version := config.Settings.Site, request.Token.Version
+	if site.Generation == 0 || !version.IsBelow(object.GetUpgradeBase(0, site.Generation)) {
+		return nil
+	} else if site.Role != routing.RolePrimary { // The object may yet be copied.
+		return wire.NewRoleError(config)
+	}
+	head, err := r.ReadEntry(ctx, config, request.Entry.Key, true)
+	if err != nil {
+		return err
+	} else if head.Version.IsBelow(version) {
+		return wire.NewError(wire.CodeConflict, "a handover has interrupted the Complete of key %q", request.Entry.Key)
+	}
+	return wire.NewError(wire.CodeSuperseded, "key %q has version %s", request.Entry.Key, head.Version)
 }
 
 // visitDecisions calls visit, until it fails, with the write of each decided upload of key whose ID satisfies isSelected.

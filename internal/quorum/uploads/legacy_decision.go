@@ -90,7 +90,7 @@ func (r Resolver) writeTimestampedUploads(ctx context.Context, config *routing.C
 // resolveLegacyInstance finishes the decisions in base's own instance, if the next write of key takes the upgrade base and so does not
 // compete with them. A token must not be issued after an error: both writes could succeed on a condition that only base satisfies.
 func (r Resolver) resolveLegacyInstance(ctx context.Context, config *routing.Config, key string, base *object.Entry) error {
-	if !consensus.NeedsUpgradeBase(config, key, base.Version) {
+	if !consensus.NeedsUpgradeBase(config, key, base.Version) || config.Settings.Site.Generation > 0 { // See refuseCopiedDecision.
 		return nil
 	}
 	return r.visitDecisions(ctx, config, key, object.IsValidUploadID, func(id string, decision *wire.PutRequest) error {

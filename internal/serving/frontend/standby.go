@@ -10,9 +10,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// validateCopiedKey admits the key of an object or of an archive row.
+// validateCopiedKey admits the key of an object, of an archive row, or of the record or a part of an upload.
 func validateCopiedKey(key string) error {
 	if objectKey, _ := object.GetObjectKey(key); object.IsArchiveKey(key) && len(key) == len(object.FormatArchiveKey(objectKey, object.Version{})) {
+		key = objectKey
+	} else if object.IsUploadKey(key) && len(key) <= object.MaxHiddenKeyLength {
 		key = objectKey
 	}
 	return validateKey(rpc.Principal{}, key)

@@ -30,6 +30,9 @@ type WatchRequest struct {
 	IsStart   bool // The reply has no changes, and its positions follow every write so far.
 	// IncludesArchive also asks for the changes of archive rows (A2), under their hidden keys. Prefix must then be "".
 	IncludesArchive bool
+	// IsForUploads asks for the changes of the records and parts of multipart uploads instead, under their hidden keys. Prefix must
+	// then be "". Only a cluster with version.Cluster5 knows it.
+	IsForUploads bool
 }
 
 // ComputeRoutingKey implements RoutedRequest.
@@ -110,6 +113,7 @@ type ChangePageRequest struct {
 	Positions       []Cursor
 	IsHeadOnly      bool // A source that is no voter always answers as if this were set.
 	IncludesArchive bool
+	IsForUploads    bool
 }
 
 // ChangeRow names a version of an object that a source has stored, or has accepted if Sequence is 0.

@@ -387,8 +387,8 @@ func (z *ChangePage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangePageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Fence.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fence")
@@ -410,6 +410,7 @@ func (z *ChangePageRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsHeadOnly)
 	o = msgp.AppendBool(o, z.IncludesArchive)
+	o = msgp.AppendBool(o, z.IsForUploads)
 	return
 }
 
@@ -487,6 +488,14 @@ func (z *ChangePageRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForUploads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForUploads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -505,7 +514,7 @@ func (z *ChangePageRequest) Msgsize() (s int) {
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1118,8 +1127,8 @@ func (z *WatchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -1139,6 +1148,7 @@ func (z *WatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsStart)
 	o = msgp.AppendBool(o, z.IncludesArchive)
+	o = msgp.AppendBool(o, z.IsForUploads)
 	return
 }
 
@@ -1232,6 +1242,14 @@ func (z *WatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsForUploads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsForUploads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1250,6 +1268,6 @@ func (z *WatchRequest) Msgsize() (s int) {
 	for za0001 := range z.Positions {
 		s += z.Positions[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
