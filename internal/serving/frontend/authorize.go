@@ -31,7 +31,9 @@ func describeAccess(request wire.RoutedRequest) directory.Access {
 	case *wire.GetVersionRequest:
 		return directory.Access{Action: directory.ActionReadHistory, Key: request.Key}
 	case *wire.WatchRequest:
-		return directory.Access{Action: directory.ActionReadHistory, Key: request.Prefix}
+		if !request.IsForUploads {
+			return directory.Access{Action: directory.ActionReadHistory, Key: request.Prefix}
+		}
 	case *wire.ChunkTokenRequest:
 		return directory.Access{Action: directory.ActionUpload, Key: request.Key}
 	case *wire.PutChunkRequest:
