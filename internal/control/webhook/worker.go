@@ -37,6 +37,9 @@ const (
 
 var errNoBacklogSlot = errors.New("too many of the target's subscriptions hold a large batch")
 
+// confirmTimeout bounds how long a batch waits for the system bucket.
+const confirmTimeout = time.Second
+
 // worker delivers the events of one subscription.
 type worker struct {
 	service      *Service
@@ -197,12 +200,33 @@ func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) erro
 			return errNoBacklogSlot
 		}
 	}
+	if len(records) > 0 {
+		if err := w.confirmSettings(ctx); err != nil {
+			return err
+		}
+	}
 	var requests errgroup.Group
 	requests.SetLimit(requestConcurrency)
 	for body, recordCount := range encodeBodies(records) {
 		requests.Go(func() error { return w.postUntilAccepted(ctx, body, recordCount) })
 	}
 	return requests.Wait()
+}
+
+// confirmSettings brings the rules and the target that a quorum holds into this node's copy of the directory, so that no write
+// after their replacement is posted under them. It ends the worker if its rules were replaced. Deliveries outlast an outage of
+// the system bucket, so they use the copy as it is after confirmTimeout.
+func (w *worker) confirmSettings(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	known := w.subscription
+	record, err := w.service.buckets.Read(ctx, known.bucketID.String())
+	if err == nil && (record == nil || record.SubscriptionIDs[known.targetName] != known.id) {
+		w.cancel()
+		return context.Canceled
+	}
+	_, _ = w.service.targets.Read(ctx, known.targetName) // postUntilAccepted takes the result from the copy.
+	return nil
 }
 
 // postUntilAccepted looks the target up for each attempt, so that a new URL takes effect.
