@@ -88,7 +88,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 			if isNamed && known != nil && !caller.HasRight(known, locateAccess) { // The right may be for a later bucket.
 				request.KnownVersion = max(request.KnownVersion, known.Version)
 			}
-			return isNamed || known != nil && caller.IsAllowedAsPublic(known, locateAccess)
+			return isNamed || known != nil && caller.IsAllowedAsPublic(f.confirmPrivacy(ctx, caller, known), locateAccess)
 		})
 		if err != nil {
 			return nil, err
@@ -102,7 +102,10 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		failure.Config = nil // A deleted config is not needed, and the principal may have no right to see it.
 		return nil, &failure
 	}
-	if err := f.authorizeBucket(ctx, call.Principal, config, locateAccess); err != nil {
+	if err := f.authorizeKey(ctx, call.Principal, config.Name, locateAccess, func(caller directory.Caller) bool {
+		config = f.confirmPrivacy(ctx, caller, config)
+		return caller.IsAuthorized(config, locateAccess)
+	}); err != nil {
 		return nil, err
 	}
 	return config, nil
