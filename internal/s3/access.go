@@ -34,7 +34,7 @@ func (r *request) authorizeClient(bucket string, access directory.Access) (*rout
 	}
 	isRead := access.Action.GetRight() == directory.RightRead
 	if !r.caller.IsAuthorized(config, access) && (isRead && r.caller.Grant == nil || r.caller.HasRightOnName(bucket, access)) {
-		confirmed, err := r.fetchConfig(r.ctx, config)
+		confirmed, err := r.fetchConfigByKey(r.ctx, config, access.Key)
 		if err != nil {
 			return config, err
 		}
@@ -56,13 +56,21 @@ func (r *request) authorizeClient(bucket string, access directory.Access) (*rout
 
 // fetchConfig returns a config for the name of known that reflects every acknowledged change of its settings (R17).
 func (r *request) fetchConfig(ctx context.Context, known *routing.Config) (*routing.Config, error) {
+	return r.fetchConfigByKey(ctx, known, r.getAccess().Key)
+}
+
+// fetchConfigByKey is fetchConfig through the partition of key.
+func (r *request) fetchConfigByKey(ctx context.Context, known *routing.Config, key string) (*routing.Config, error) {
 	r.server.options.Dispatcher.AdvanceConfig(known)
-	return r.server.options.Dispatcher.ReadState(ctx, known.Name)
+	if err := r.server.options.Dispatcher.ProbeSources(ctx, known.Name, key); err != nil {
+		return nil, err
+	}
+	return r.server.options.Dispatcher.GetState(ctx, known.Name)
 }
 
 // confirmReadRight is runRead for an operation that reads nothing from the bucket.
 func (r *request) confirmReadRight() error {
-	return r.runRead(r.bucket, new(r.getAccess()), func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket) })
+	return r.runRead(r.bucket, new(r.getAccess()), func() error { return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket, r.getAccess().Key) })
 }
 
 // runRead returns the error of read, unless the config under which a quorum confirmed it denies the client that result.

@@ -64,8 +64,7 @@ type Dispatcher interface {
 	GetNewestState(known *routing.Config) *routing.Config
 	GetLostWriteBound(found *dispatch.Object) int64
 	Export(ctx context.Context, bucket string, request wire.ExportRequest) (*dispatch.Object, error)
-	ProbeSources(ctx context.Context, bucket string) error
-	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
+	ProbeSources(ctx context.Context, bucket, key string) error
 	IsVersioned(bucket string) bool
 	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
 	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)

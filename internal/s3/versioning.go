@@ -189,7 +189,7 @@ func (r *request) refreshVersioning() error {
 	if r.isVersioned(r.bucket) {
 		return nil
 	}
-	return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket)
+	return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket, r.key)
 }
 
 // deletesVersion reports whether the delete of selector is a versionDelete. Without versioning, that of the null version is an ordinary one.

@@ -26,22 +26,24 @@ func (d *Dispatcher) IsVersioned(name string) bool {
 
 // ReadState is GetState with every acknowledged change of the bucket's settings (R17).
 func (d *Dispatcher) ReadState(ctx context.Context, bucket string) (*routing.Config, error) {
-	if err := d.ProbeSources(ctx, bucket); err != nil {
+	if err := d.ProbeSources(ctx, bucket, ""); err != nil {
 		return nil, err
 	}
 	return d.GetState(ctx, bucket)
 }
 
-// ProbeSources brings the state that a quorum has into the cache.
-func (d *Dispatcher) ProbeSources(ctx context.Context, bucket string) error {
-	const anyKey = "-"
+// ProbeSources brings the state that a quorum has into the cache (R17). It needs only the partition of key, which may be a prefix or invalid.
+func (d *Dispatcher) ProbeSources(ctx context.Context, bucket, key string) error {
+	if object.ValidateKey(key) != nil {
+		key = "-" // Any partition confirms the state.
+	}
 	if known, err := d.GetState(ctx, bucket); err != nil {
 		return err
 	} else if known.Settings.Site.ImportID != 0 { // A get would ask the import's source.
-		_, err := d.List(ctx, bucket, ListOptions{Prefix: anyKey, Limit: 1})
+		_, err := d.List(ctx, bucket, ListOptions{Prefix: key, Limit: 1})
 		return err
 	}
-	if _, err := d.Get(ctx, bucket, anyKey, GetOptions{IsHeadOnly: true}); wire.GetCode(err) != wire.CodeNotFound {
+	if _, err := d.Get(ctx, bucket, key, GetOptions{IsHeadOnly: true}); wire.GetCode(err) != wire.CodeNotFound {
 		return err
 	}
 	return nil
