@@ -19,6 +19,7 @@ import (
 
 var (
 	handoverSeedCount = flag.Uint64("handover-seeds", 6, "the number of seeds of TestHandoverSeeds")
+	uploadSeedCount   = flag.Uint64("handover-upload-seeds", 3, "the number of seeds of TestHandoverUploadSeeds")
 	standbySeedCount  = flag.Uint64("standby-seeds", 6, "the number of seeds of TestStandbyVersionSeeds")
 )
 
@@ -31,7 +32,50 @@ func TestHandoverSeeds(t *testing.T) {
 			runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
 				origin, standby := newRun(seed+1, runOptions{splitRate: .5}), newRun(^seed, runOptions{splitRate: .5})
 				setClusters(origin.cluster, standby.cluster)
-				simulateHandover(t, origin, standby, seed%3 == 2)
+				simulateHandover(t, origin, standby, seed%3 == 2, func(time.Time) {})
+			})
+		})
+	}
+}
+
+// As TestHandoverSeeds, but an operator also aborts promotions, and a client starts uploads in the origin and calls Complete for half
+// of them. Every upload with acknowledged parts must be completed by the new primary, and take effect once.
+func TestHandoverUploadSeeds(t *testing.T) {
+	for seed := range *uploadSeedCount {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
+				origin, standby := newRun(seed+1, runOptions{splitRate: .5}), newRun(^seed, runOptions{splitRate: .5})
+				origin.isUnfinalized, standby.isUnfinalized = false, false
+				setClusters(origin.cluster, standby.cluster)
+				var uploads []*upload
+				stream := origin.random.deriveStream()
+				simulateHandover(t, origin, standby, false, func(deadline time.Time) {
+					var aborts sync.WaitGroup
+					defer aborts.Wait()
+					abortStream, gateway := stream.deriveStream(), origin.newClient(dispatch.Options{}, true)
+					aborts.Go(func() {
+						for sleepUntil(deadline, abortStream.drawUniform(origin.profile.duration/4)) {
+							_, _ = standby.newOperatorClient().AbortPromotion(t.Context(), mainBucket) // The history shows two primaries.
+						}
+					})
+					for sleepUntil(deadline, stream.drawUniform(time.Second)) {
+						if started, err := gateway.startUpload(mainBucket, fmt.Sprint("upload-", len(uploads)%4), 1000); err == nil {
+							if uploads = append(uploads, started); stream.drawEvent(.5) {
+								_ = started.completeUpload(gateway) // It is repeated below.
+							}
+						}
+					}
+				})
+				gateway := standby.newClient(dispatch.Options{}, true)
+				for _, started := range uploads {
+					require.NoError(t, waitUntil(progressTimeout, func() error { return started.completeUpload(gateway) }))
+					require.NoError(t, waitUntil(progressTimeout, func() error {
+						_, err := gateway.getObject(mainBucket, started.name.Key, dispatch.GetOptions{})
+						return err
+					}))
+					started.recordOutcome()
+				}
 			})
 		})
 	}
@@ -89,7 +133,7 @@ func simulateDelayedCopies(t *testing.T, origin, standby *run) {
 	require.NoError(t, waitUntil(progressTimeout, func() error { return listCopiedVersions(admin, reader, healedAt) }))
 }
 
-func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
+func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool, runOtherActors func(deadline time.Time)) {
 	standby.profile.keyCount, standby.profile.duration = origin.profile.keyCount, origin.profile.duration
 	require.NoError(t, origin.setUpBuckets(mainBucket, scratchBucket))
 	require.NoError(t, standby.setUpBuckets(scratchBucket))
@@ -131,6 +175,7 @@ func simulateHandover(t *testing.T, origin, standby *run, hasVersions bool) {
 			newClient(standby)(deadline)
 		}
 	})
+	actors.Go(func() { runOtherActors(deadline) })
 	time.Sleep(time.Until(deadline) + time.Nanosecond)
 	origin.removeFaults()
 	standby.removeFaults()
