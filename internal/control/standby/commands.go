@@ -46,7 +46,7 @@ func (s *Service) Replicate(ctx context.Context, request *adminapi.ReplicateRequ
 	if err != nil {
 		return nil, err
 	}
-	created.BucketID, created.OriginID, created.OriginDetachCount = root.PartitionID, origin.BucketID, &origin.Settings.Site.DetachCount
+	created.BucketID, created.OriginID, created.OriginDetachCount = root.PartitionID, origin.BucketID, origin.Settings.Site.DetachCount
 	err = s.records.Update(ctx, root.PartitionID.String(), func(known *record) (*record, error) {
 		if known != nil && known.OriginID == origin.BucketID { // The origin of a forced promotion may return with other addresses.
 			known.JobID, known.Origin, known.OriginName = created.JobID, created.Origin, created.OriginName
@@ -135,9 +135,6 @@ func (s *Service) Promote(ctx context.Context, root *routing.Config, maxRefusal 
 			return wire.NewError(wire.GetCode(err), "%s; if it is lost, use --force", wire.GetStatus(err).Message)
 		} else if err := checkPromotable(origin, known); err != nil {
 			return err
-		}
-		if known.OriginDetachCount == nil { // The worker restarts to get the count.
-			known.JobID, known.OriginDetachCount = routing.DrawID[uint64](), &origin.Settings.Site.DetachCount
 		}
 		known.CopiesUploads = known.CopiesUploads || origin.ExportsUploads && s.options.Directory.GetClusterVersion() >= version.Cluster5
 		known.PromotionID, known.PromotionError = routing.DrawID[uint64](), ""

@@ -20,7 +20,7 @@ type originClient struct {
 	name           string
 	bucketID       routing.PartitionID
 	standbyID      routing.PartitionID
-	detachCount    *uint32 // See record.OriginDetachCount.
+	detachCount    uint32 // See record.OriginDetachCount.
 	dispatcher     *dispatch.Dispatcher
 	admin          *adminapi.Client
 	window         *chunkWindow
@@ -47,7 +47,7 @@ func (s *Service) connectToOrigin(known *record) (*originClient, error) {
 
 // handOver completes request with the names of both buckets, and sends it.
 func (o *originClient) handOver(ctx context.Context, request adminapi.HandoverRequest) (*adminapi.HandoverReply, error) {
-	request.Name, request.BucketID, request.StandbyID, request.DetachCount = o.name, o.bucketID, o.standbyID, o.detachCount
+	request.Name, request.BucketID, request.StandbyID, request.DetachCount = o.name, o.bucketID, o.standbyID, &o.detachCount
 	reply, err := o.admin.HandOver(ctx, request)
 	return reply, wrapError(err, "the origin")
 }
@@ -65,9 +65,9 @@ func checkOtherPrimary(reply *adminapi.HandoverReply, standbyID routing.Partitio
 	return nil
 }
 
-// checkDetachCount returns CodeConflict if the origin with site has been detached since it had expectedCount, which may be nil.
-func checkDetachCount(site routing.Site, expectedCount *uint32) error {
-	if expectedCount != nil && site.DetachCount != *expectedCount {
+// checkDetachCount returns CodeConflict if the origin with site has been detached since it had expectedCount.
+func checkDetachCount(site routing.Site, expectedCount uint32) error {
+	if site.DetachCount != expectedCount {
 		return wire.NewError(wire.CodeConflict, "the origin has been detached since this replication was set up, so another bucket may have replaced it; "+
 			"if none has, run `reelstore bucket replicate --from` again")
 	}

@@ -82,8 +82,8 @@ func planHandover(current *routing.Config, request *adminapi.HandoverRequest) (s
 	if err != nil {
 		return nil, wire.NewError(wire.CodeConflict, "%v", err)
 	}
-	if successor != nil && (request.Step == adminapi.HandoverBegin || request.Step == adminapi.HandoverForce) {
-		if err := checkDetachCount(current.Settings.Site, request.DetachCount); err != nil {
+	if successor != nil && request.DetachCount != nil && (request.Step == adminapi.HandoverBegin || request.Step == adminapi.HandoverForce) {
+		if err := checkDetachCount(current.Settings.Site, *request.DetachCount); err != nil {
 			return nil, err
 		}
 	}

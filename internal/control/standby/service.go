@@ -52,8 +52,8 @@ type record struct {
 	Origin     clusterfile.File
 	OriginName string
 	OriginID   routing.PartitionID
-	// OriginDetachCount is the origin's routing.Site.DetachCount when an operator last named the origin. It is nil in a record of release fbce5825.
-	OriginDetachCount *uint32
+	// OriginDetachCount is the origin's routing.Site.DetachCount when an operator last named the origin.
+	OriginDetachCount uint32
 
 	PromotionID    uint64 // Not 0 while a handover is requested.
 	MaxRefusal     time.Duration

@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -124,5 +125,15 @@ func TestForcedPromotionKeepsNoOutdatedUpload(t *testing.T) {
 		_, err := p.admin.ForcePromotion(p.t.Context(), mainBucket)
 		require.NoError(p.t, err)
 		require.Empty(p.t, p.listStandbyUploads())
+	})
+}
+
+func TestWatchOfUploadsNeedsAdminRight(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for right, expected := range map[adminapi.Right]wire.Code{adminapi.RightWrite: wire.CodeDenied, adminapi.RightAdmin: wire.CodeOK} {
+			client := s.newClientAs(dispatch.Options{}, rpc.Principal{AccessKey: s.createKey(mainBucket, right).AccessKey})
+			_, err := client.dispatcher.ReadChanges(s.t.Context(), mainBucket, wire.WatchRequest{IsForUploads: true})
+			require.Equal(s.t, expected, wire.GetCode(err), "with the right %v: %v", right, err)
+		}
 	})
 }
