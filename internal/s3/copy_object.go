@@ -100,7 +100,7 @@ func (r *request) selectCopyMetadata(source *dispatch.Object) ([]object.Attribut
 func (r *request) copyObject() error { return r.serveCopy(r.key, (*request).runObjectCopy) }
 
 func (r *request) runObjectCopy() (*xmlDocument, error) {
-	condition, err := parseWriteCondition(r.Headers)
+	requested, err := parseWriteCondition(r.Headers)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,8 @@ func (r *request) runObjectCopy() (*xmlDocument, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.isCopyToItself(source) {
+		condition, isReplaceable := requested, r.isReplaceableSource(source)
+		if isReplaceable {
 			if condition, err = r.requireUnchangedSource(source); err != nil {
 				return nil, err
 			}
@@ -125,7 +126,7 @@ func (r *request) runObjectCopy() (*xmlDocument, error) {
 		entry, err := r.writeCopy(source, attributes, algorithm, condition)
 		if err == nil {
 			return createCopyDocument("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes)), nil
-		} else if !r.isCopyToItself(source) || !isKeyChanged(err) {
+		} else if !isReplaceable || !isKeyChanged(err) {
 			return nil, err
 		}
 	}
@@ -137,14 +138,27 @@ func (r *request) isCopyToItself(source *dispatch.Object) bool {
 	return source.Bucket == r.bucket && source.Entry.Key == r.key && (r.sourceVersionID == "" || !strings.Contains(r.Headers.Get(copySourceHeader), "?versionId="))
 }
 
-// requireUnchangedSource tests the request's condition on source, and returns the condition of a copy of source to itself.
-// Without it, the copy would undo a write that follows its read.
+// isReplaceableSource reports whether a write of the destination key would replace source, so that the copy could undo that write.
+func (r *request) isReplaceableSource(source *dispatch.Object) bool {
+	return r.isCopyToItself(source) || source.Bucket == r.bucket && source.Entry.Key == r.key && source.Entry.GetVersionState().IsNull
+}
+
+// requireUnchangedSource tests the request's condition on the key of source, and returns the condition of a copy of source to
+// that key. Without it, the copy would undo a write that follows its read.
 func (r *request) requireUnchangedSource(source *dispatch.Object) (writeCondition, error) {
+	unchanged := writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: cmp.Or(source.HeadVersion, source.Entry.Version)}}
 	requested, err := parseGatewayCondition(r.Headers)
-	if err == nil && !requested.accepts(&source.Entry, r.getLostWriteBound(&readConditions, source)) {
+	current := source
+	if err == nil && !source.HeadVersion.IsZero() { // The named version may be noncurrent.
+		current, err = r.server.options.Dispatcher.Get(r.ctx, r.bucket, r.key, dispatch.GetOptions{IsHeadOnly: true})
+		if wire.GetCode(err) == wire.CodeNotFound && !requested.needsObject {
+			return unchanged, nil
+		}
+	}
+	if err == nil && !requested.accepts(&current.Entry, r.getLostWriteBound(&readConditions, current)) {
 		err = errPreconditionFailed
 	}
-	return writeCondition{native: wire.Condition{Kind: wire.IfVersion, Version: source.Entry.Version}}, err
+	return unchanged, err
 }
 
 // writeCopy keeps the source's ETag, parts and checksums if the bucket is the same and no new checksum is requested. It then

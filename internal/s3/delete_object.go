@@ -88,9 +88,11 @@ type deleteTarget struct {
 	Others                       []struct{ XMLName xml.Name } `xml:",any"`
 
 	selector wire.VersionSelector
-	version  *versionDelete // Set by probeForTargets if a version is deleted for good.
-	result   dispatch.WriteResult
-	failure  error
+	// isVersionDelete is set by probeForTargets if a version is deleted for good. version is then the result of FindVersion.
+	isVersionDelete bool
+	version         *dispatch.Object
+	result          dispatch.WriteResult
+	failure         error
 }
 
 func (t *deleteTarget) parseCondition() (writeCondition, error) {
@@ -128,8 +130,11 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 	for index, target := range targets {
 		reads.Go(func() error {
 			if condition, err := target.parseCondition(); err == nil && readCtx.Err() == nil && r.deletesVersion(target.selector) {
-				target.version = new(versionDelete)
-				if *target.version, target.failure = r.findVersionToDelete(target.Key, target.selector, condition); affectsEveryKey(target.failure) {
+				target.isVersionDelete = true
+				if target.version, target.failure = r.server.options.Dispatcher.FindVersion(r.ctx, r.bucket, target.Key, target.selector); target.failure == nil {
+					target.failure = r.checkVersionDelete(target.version, condition, r.checkDelay)
+				}
+				if affectsEveryKey(target.failure) {
 					return target.failure
 				}
 			} else if err == nil && readCtx.Err() == nil {
@@ -150,8 +155,8 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 	for index, token := range tokens {
 		if token.Token != nil {
 			versions[index] = token.ReadVersion
-		} else if version := targets[index].version; version != nil {
-			versions[index] = version.state.ID
+		} else if version := targets[index].version; version != nil && !version.Entry.Version.IsZero() {
+			versions[index] = version.LastChange
 		}
 	}
 	if isFirstRound { // A redirect must precede the first delete.
@@ -189,7 +194,7 @@ func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, h
 	deletes.SetLimit(deleteConcurrency)
 	versionsByKey := map[string][]*deleteTarget{}
 	for index, target := range targets {
-		if tokens[index].hasNextRound = hasNextRound; target.version != nil {
+		if tokens[index].hasNextRound = hasNextRound; target.isVersionDelete {
 			versionsByKey[target.Key] = append(versionsByKey[target.Key], target)
 			continue
 		}
@@ -208,7 +213,7 @@ func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, h
 		deletes.Go(func() error {
 			for _, target := range versions {
 				if target.failure == nil && deleteCtx.Err() == nil {
-					if target.failure = r.removeVersion(*target.version); affectsEveryKey(target.failure) {
+					if target.failure = r.removeProbedVersion(target, hasNextRound); affectsEveryKey(target.failure) {
 						return target.failure
 					}
 				}
@@ -217,6 +222,21 @@ func (r *request) deleteTargets(targets []*deleteTarget, tokens []probedToken, h
 		})
 	}
 	return deletes.Wait()
+}
+
+// removeProbedVersion deletes target.version, unless a write has replaced or changed it since the round's probe.
+func (r *request) removeProbedVersion(target *deleteTarget, hasNextRound bool) error {
+	_, err := r.server.options.Dispatcher.ChangeVersion(r.ctx, r.bucket, dispatch.CreateChangeRequest(wire.RemoveVersion, target.selector, target.version))
+	if wire.GetCode(err) != wire.CodePreconditionFailed {
+		return err
+	} else if hasNextRound {
+		return errDeferredDelete
+	}
+	condition, err := target.parseCondition()
+	if err == nil {
+		target.version, err = r.removeVersion(target.Key, target.selector, condition)
+	}
+	return err
 }
 
 // selectVersions sets the selector of each target.
@@ -234,7 +254,7 @@ func (r *request) selectVersions(targets []*deleteTarget) error {
 
 // getMarkerID returns the ID of the delete marker that the target's delete has added or removed, or "".
 func (t *deleteTarget) getMarkerID() string {
-	if t.version != nil && t.version.state.IsMarker {
+	if t.version != nil && t.version.Entry.GetVersionState().IsMarker {
 		return *t.VersionID
 	}
 	return t.result.VersionState.FormatID(t.Key)

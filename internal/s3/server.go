@@ -68,6 +68,8 @@ type Dispatcher interface {
 	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
 	IsVersioned(bucket string) bool
 	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
+	FindVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector) (*dispatch.Object, error)
+	RemoveSelectedVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, check func(*dispatch.Object) error) (*dispatch.Object, error)
 	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)
 	SetVersionAttribute(ctx context.Context, bucket, key string, selector wire.VersionSelector, action wire.VersionAction, value string,
 		check func(*dispatch.Object, object.Version) error) (object.VersionState, error)

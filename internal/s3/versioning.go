@@ -177,13 +177,6 @@ func (r *request) explainMissingKey(notFound error) error {
 	return notFound
 }
 
-// versionDelete is the delete of one version for good. It names the version by its ID, so it undoes no write that follows
-// findVersionToDelete.
-type versionDelete struct {
-	key   string
-	state object.VersionState // Only the ID, or zero, if the version does not exist.
-}
-
 // refreshVersioning makes isVersioned current, before a delete of the null version.
 func (r *request) refreshVersioning() error {
 	if r.isVersioned(r.bucket) {
@@ -192,47 +185,40 @@ func (r *request) refreshVersioning() error {
 	return r.server.options.Dispatcher.ProbeSources(r.ctx, r.bucket)
 }
 
-// deletesVersion reports whether the delete of selector is a versionDelete. Without versioning, that of the null version is an ordinary one.
+// deletesVersion reports whether the delete of selector removes a version for good. Without versioning, that of the null version is an ordinary one.
 func (r *request) deletesVersion(selector wire.VersionSelector) bool {
 	return !selector.ID.IsZero() || selector.IsNull && r.isVersioned(r.bucket)
 }
 
-// findVersionToDelete tests the conditional headers of a delete on the selected version. It is safe for concurrent use.
-func (r *request) findVersionToDelete(key string, selector wire.VersionSelector, condition writeCondition) (versionDelete, error) {
-	found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, key, selector, dispatch.GetOptions{IsHeadOnly: true})
-	if wire.GetCode(err) == wire.CodeNotFound {
-		return versionDelete{key, object.VersionState{ID: selector.ID}}, nil
-	} else if err != nil {
-		return versionDelete{}, err
+// checkVersionDelete tests the conditional headers of a delete on found, a result of FindVersion. If the client may have written
+// found after it gave up this request, it also runs checkClient, such as checkOverwrite. It is safe for concurrent use.
+func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCondition, checkClient func(object.Version, time.Time) error) error {
+	switch state := found.Entry.GetVersionState(); {
+	case !state.HasVersion():
+		return nil
+	case !condition.acceptsVersion(&found.Entry):
+		return errPreconditionFailed
+	case found.LastChange != state.ID: // A change of tags or of the ACL leaves no time, so it may have followed the request.
+		return checkClient(found.LastChange, r.server.options.Clock())
+	case state.IsNull:
+		return checkClient(state.ID, time.Unix(0, state.CreatedAt))
 	}
-	state := found.Entry.GetVersionState()
-	if !condition.acceptsVersion(&found.Entry) {
-		return versionDelete{}, errPreconditionFailed
-	} else if selector.IsNull {
-		err = r.checkDelay(state.ID, time.Unix(0, state.CreatedAt))
-	}
-	return versionDelete{key, state}, err
+	return nil // The request names the ID, so it has followed the only write of that version.
 }
 
-func (r *request) removeVersion(target versionDelete) (err error) {
-	if target.state.HasVersion() {
-		_, err = r.server.options.Dispatcher.ChangeVersion(r.ctx, r.bucket, wire.ChangeVersionRequest{Key: target.key, ID: target.state.ID, Action: wire.RemoveVersion})
-	}
-	return err
+// removeVersion returns what it has deleted, as FindVersion does. It is safe for concurrent use.
+func (r *request) removeVersion(key string, selector wire.VersionSelector, condition writeCondition) (*dispatch.Object, error) {
+	return r.server.options.Dispatcher.RemoveSelectedVersion(r.ctx, r.bucket, key, selector, func(found *dispatch.Object) error {
+		return r.checkVersionDelete(found, condition, r.checkOverwrite)
+	})
 }
 
 func (r *request) deleteObjectVersion(condition writeCondition) error {
-	target, err := r.findVersionToDelete(r.key, r.selector, condition)
-	if err == nil && target.state.IsNull { // The client may have written it after it gave up this request.
-		err = r.checkOverwrite(target.state.ID, time.Unix(0, target.state.CreatedAt))
-	}
-	if err == nil {
-		err = r.removeVersion(target)
-	}
+	removed, err := r.removeVersion(r.key, r.selector, condition)
 	if err != nil {
 		return err
 	}
-	if r.versionID = r.Query.Get("versionId"); target.state.IsMarker {
+	if r.versionID = r.Query.Get("versionId"); removed.Entry.GetVersionState().IsMarker {
 		r.setHeader(deleteMarkerHeader, "true")
 	}
 	return r.writeNoContent()

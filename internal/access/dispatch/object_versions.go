@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"time"
@@ -65,26 +66,35 @@ func (d *Dispatcher) GetByVersionID(ctx context.Context, bucket, key, versionID 
 
 // GetVersion is Get for the selected version, whose Entry is a tombstone if it is a delete marker (A6).
 func (d *Dispatcher) GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options GetOptions) (*Object, error) {
-	found, _, err := d.readVersion(ctx, bucket, key, selector, options)
+	return d.readVersion(ctx, bucket, &wire.GetVersionRequest{Key: key, Selector: selector, IsHeadOnly: options.IsHeadOnly}, options.Range)
+}
+
+// FindVersion is GetVersion without the body. If selector selects nothing, the result's Entry has the zero Version.
+func (d *Dispatcher) FindVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector) (*Object, error) {
+	found, err := d.readVersion(ctx, bucket, &wire.GetVersionRequest{Key: key, Selector: selector, IsHeadOnly: true, AcceptsAbsence: true}, object.Range{})
+	if wire.GetCode(err) == wire.CodeNotFound { // Release fbce5825 ignores AcceptsAbsence.
+		return &Object{Bucket: bucket, Entry: object.Entry{Key: key, IsTombstone: true}}, nil
+	}
 	return found, err
 }
 
-func (d *Dispatcher) readVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options GetOptions) (_ *Object, headVersion object.Version, err error) {
+func (d *Dispatcher) readVersion(ctx context.Context, bucket string, request *wire.GetVersionRequest, selected object.Range) (*Object, error) {
 	var reply wire.GetVersionReply
-	c := createGetVersionCall(&wire.GetVersionRequest{Key: key, Selector: selector, IsHeadOnly: options.IsHeadOnly})
+	c, isHeadOnly := createGetVersionCall(request), request.IsHeadOnly
 	c.bucketName, c.deadline = bucket, d.computeDeadline(ctx)
 	c.decodeReply = func(header, _ []byte) error {
 		reply = wire.GetVersionReply{}
-		if _, err := reply.UnmarshalMsg(header); err != nil || options.IsHeadOnly {
+		if _, err := reply.UnmarshalMsg(header); err != nil || isHeadOnly {
 			return err
 		}
 		return reply.Entry.ValidateContent(reply.Body)
 	}
 	configVersion, err := d.executeCall(ctx, c)
 	if err != nil {
-		return nil, headVersion, err
+		return nil, err
 	}
-	return &Object{Bucket: bucket, Entry: reply.Entry, Body: options.Range.Slice(reply.Body), ConfigVersion: configVersion}, reply.HeadVersion, nil
+	return &Object{Bucket: bucket, Entry: reply.Entry, Body: selected.Slice(reply.Body), ConfigVersion: configVersion,
+		HeadVersion: reply.HeadVersion, LastChange: cmp.Or(reply.LastChange, reply.HeadVersion)}, nil
 }
 
 // ChangeVersion runs request, which it may repeat.
@@ -112,17 +122,46 @@ func (d *Dispatcher) RemoveVersion(ctx context.Context, bucket, key, versionID s
 	} else if versionID == "" {
 		return wire.NewError(wire.CodeInvalid, "the version ID is empty")
 	}
-	if selector.IsNull { // A late attempt must not delete a later null version.
-		found, err := d.GetVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true})
-		if wire.GetCode(err) == wire.CodeNotFound {
-			return nil
-		} else if err != nil {
+	_, err = d.RemoveSelectedVersion(ctx, bucket, key, selector, nil)
+	return err
+}
+
+// RemoveSelectedVersion is RemoveVersion, and returns what it has deleted, as FindVersion does. check, unless nil, runs before
+// each attempt with that result. Its error cancels the call, and is returned as it is.
+func (d *Dispatcher) RemoveSelectedVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, check func(found *Object) error) (found *Object, err error) {
+	err = d.repeatChange(ctx, key, func(hasTurn bool) (err error) {
+		if found, err = d.FindVersion(ctx, bucket, key, selector); err == nil && check != nil {
+			err = check(found)
+		}
+		if err == nil {
+			request := CreateChangeRequest(wire.RemoveVersion, selector, found)
+			request.HasTurn = hasTurn
+			_, err = d.ChangeVersion(ctx, bucket, request)
+		}
+		return err
+	})
+	return found, err
+}
+
+// CreateChangeRequest returns the request for action on found, which a read with selector has returned (A7).
+func CreateChangeRequest(action wire.VersionAction, selector wire.VersionSelector, found *Object) wire.ChangeVersionRequest {
+	return wire.ChangeVersionRequest{Key: found.Entry.Key, ID: cmp.Or(found.Entry.Version, selector.ID), Action: action, Selector: &selector, HeadVersion: found.HeadVersion}
+}
+
+// repeatChange calls attemptChange, which reads a version of key and changes it, until no write has come between the two.
+func (d *Dispatcher) repeatChange(ctx context.Context, key string, attemptChange func(hasTurn bool) error) error {
+	deadline := d.computeDeadline(ctx)
+	for attempt := 0; ; attempt++ {
+		hasTurn := attempt%2 == 1 // Only the refusal of a request that has waited for its turn reserves one.
+		err := attemptChange(hasTurn)
+		if wire.GetCode(err) != wire.CodePreconditionFailed {
 			return err
 		}
-		selector.ID = found.Entry.Version
+		d.writeAffinities.getSlot(key).recordRace()
+		if hasTurn && clock.Sleep(ctx, clock.ComputeBackoff(attempt, time.Millisecond, 50*time.Millisecond)) != nil || time.Now().After(deadline) {
+			return wire.NewError(wire.CodeUnavailable, "key %q has changed during each of %d attempts", key, attempt+1)
+		}
 	}
-	_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: selector.ID, Action: wire.RemoveVersion})
-	return err
 }
 
 // IterateVersions yields the versions and common prefixes of a listing, as wire.ListItem.DescribeVersion returns them. An
@@ -159,32 +198,27 @@ func (d *Dispatcher) TagVersion(ctx context.Context, bucket, key string, selecto
 // SetVersionAttribute is TagVersion for the attribute of action.
 func (d *Dispatcher) SetVersionAttribute(ctx context.Context, bucket, key string, selector wire.VersionSelector, action wire.VersionAction, value string,
 	check func(found *Object, headVersion object.Version) error) (state object.VersionState, err error) {
-	deadline := d.computeDeadline(ctx)
-	for attempt := 0; ; attempt++ {
-		found, headVersion, err := d.readVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true})
+	err = d.repeatChange(ctx, key, func(hasTurn bool) error {
+		found, err := d.GetVersion(ctx, bucket, key, selector, GetOptions{IsHeadOnly: true})
 		if err == nil {
 			if state = found.Entry.GetVersionState(); check != nil {
-				err = check(found, headVersion)
+				err = check(found, found.HeadVersion)
 			}
 		}
 		if err != nil {
-			return state, err
+			return err
 		}
-		_, err = d.ChangeVersion(ctx, bucket, wire.ChangeVersionRequest{Key: key, ID: state.ID, Action: action, HeadVersion: headVersion, Tags: value})
-		if wire.GetCode(err) == wire.CodeOutcomeUnknown { // Under another head, no attempt can take effect any more.
-			current, currentHead, readErr := d.readVersion(ctx, bucket, key, wire.VersionSelector{ID: state.ID}, GetOptions{IsHeadOnly: true})
-			if readErr == nil && currentHead != headVersion && current.Entry.GetAttribute(action.GetAttribute()) == value {
-				err = nil
+		request := CreateChangeRequest(action, selector, found)
+		request.Tags, request.HasTurn = value, hasTurn
+		if _, err = d.ChangeVersion(ctx, bucket, request); wire.GetCode(err) == wire.CodeOutcomeUnknown { // Under another head, no attempt can take effect any more.
+			current, readErr := d.GetVersion(ctx, bucket, key, wire.VersionSelector{ID: state.ID}, GetOptions{IsHeadOnly: true})
+			if readErr == nil && current.HeadVersion != found.HeadVersion && current.Entry.GetAttribute(action.GetAttribute()) == value {
+				return nil
 			}
 		}
-		if wire.GetCode(err) != wire.CodePreconditionFailed {
-			return state, err
-		}
-		d.writeAffinities.getSlot(key).recordRace()
-		if clock.Sleep(ctx, clock.ComputeBackoff(attempt, time.Millisecond, 50*time.Millisecond)) != nil || time.Now().After(deadline) {
-			return state, wire.NewError(wire.CodeUnavailable, "key %q has changed during each of %d attempts", key, attempt+1)
-		}
-	}
+		return err
+	})
+	return state, err
 }
 
 func createGetVersionCall(request *wire.GetVersionRequest) *call {

@@ -23,6 +23,8 @@ type Object struct {
 	Entry         object.Entry
 	Body          []byte // The requested range of an inline body.
 	ConfigVersion uint64 // Of the config under which the read was served.
+	// HeadVersion and LastChange are as in wire.GetVersionReply. Only a read of a selected version sets them.
+	HeadVersion, LastChange object.Version
 	// Buffer may hold Body. The caller of Get may release it once it no longer uses Body.
 	Buffer rpc.BodyBuffer
 }

@@ -290,7 +290,8 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 			return wire.NewError(wire.CodeSuperseded, "the base of the conditional write of key %q was overwritten", o.call.key)
 		}
 		o.scheduleAttempt(o.call.deadline, false)
-	case (code == wire.CodeInvalid || code == wire.CodeWrongCluster) && o.call.method == wire.MethodPut && len(o.outstanding) > 0:
+	case (code == wire.CodeInvalid || code == wire.CodeWrongCluster) && o.call.method == wire.MethodPut && len(o.outstanding) > 0,
+		(code == wire.CodePreconditionFailed || code == wire.CodeNotFound) && o.call.method == wire.MethodChangeVersion && len(o.outstanding) > 0:
 		o.scheduleAttempt(o.call.deadline, false) // The outcome is unknown until the hedge has been refused too.
 	case code == wire.CodeNotFound || code == wire.CodePreconditionFailed || code == wire.CodeConflict ||
 		code == wire.CodeNoSuchBucket || code == wire.CodeInvalid || code == wire.CodeWrongCluster || code == wire.CodeQuotaExceeded ||

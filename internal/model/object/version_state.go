@@ -1,6 +1,9 @@
 package object
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 //go:generate go tool msgp -io=false -tests=false
 //msgp:vartuple VersionState
@@ -29,18 +32,26 @@ type VersionState struct {
 	IsRemoval             bool // That write has no other effect than RemovedID, so it may use the space of a delete.
 	// BucketID and StateVersion are those of the config under which that write began (R17). An expiry keeps those of its base.
 	BucketID, StateVersion uint64
+	// LastChange is the result of Entry.GetLastChange if that write has changed only another version, and otherwise zero. It
+	// follows the encoded tuple, and only if it is set, so that every release encodes an archive row alike.
+	LastChange Version `msg:"-"`
 }
 
 // Encode returns the value of VersionStateAttribute.
 func (s *VersionState) Encode() string {
 	encoded, _ := s.MarshalMsg(make([]byte, 0, 128)) // Encoding into memory cannot fail.
+	if !s.LastChange.IsZero() {
+		encoded, _ = s.LastChange.MarshalMsg(encoded)
+	}
 	return string(encoded)
 }
 
 // DecodeVersionState is the inverse of Encode. It returns the zero state for "".
 func DecodeVersionState(encoded string) (state VersionState) {
 	if encoded != "" {
-		_, _ = state.UnmarshalMsg([]byte(encoded)) // A MAC or a checksum covers every encoded state.
+		if remainder, _ := state.UnmarshalMsg([]byte(encoded)); len(remainder) > 0 { // A MAC or a checksum covers every encoded state.
+			_, _ = state.LastChange.UnmarshalMsg(remainder)
+		}
 	}
 	return state
 }
@@ -55,6 +66,10 @@ func (e *Entry) GetVersionState() VersionState {
 	state.IsMarker = state.HasVersion() && (state.IsMarker || e.IsTombstone)
 	return state
 }
+
+// GetLastChange returns a Version of the key's entry after which no write has changed the attributes of the version that e,
+// a head or an archive row, holds.
+func (e *Entry) GetLastChange() Version { return cmp.Or(e.GetVersionState().LastChange, e.Version) }
 
 // HasVersion is false for the head of a key without versions.
 func (s *VersionState) HasVersion() bool { return !s.ID.IsZero() }
@@ -106,7 +121,7 @@ func (s *VersionState) CreateRewrittenState() VersionState {
 }
 
 // CreateRemovalState returns the state of the head that deletes the version id after the head s. promoted is the newest
-// noncurrent version, or the zero state if there is none. It is used only if id is current.
+// noncurrent version, or the zero state if there is none. It is used only if id is current. The zero id deletes nothing.
 func (s *VersionState) CreateRemovalState(id Version, promoted *VersionState) VersionState {
 	next := s.CreateRewrittenState()
 	if id == s.ID {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
@@ -35,18 +36,61 @@ func (a Archive) PrepareChange(ctx context.Context, config *routing.Config, chan
 	return next, false, err
 }
 
-// prepareRemoval repeats the current version, or promotes the newest noncurrent one (A3).
+// prepareRemoval deletes the selected version, unless a write has replaced or changed it since the caller's read (A7).
 func (a Archive) prepareRemoval(ctx context.Context, config *routing.Config, change Change) (Item, error) {
-	head, id := change.Head, change.Request.ID
+	head, request := change.Head, change.Request
 	if err := a.ApplyPendingChange(ctx, config, head.Entry); err != nil {
 		return Item{}, err
 	}
-	if removed, err := a.findVersion(ctx, config, head, id, true); err != nil || removed.Entry == nil {
-		return Item{}, err
+	state, id := head.Entry.GetVersionState(), request.ID
+	isNull := request.Selector != nil && request.Selector.IsNull
+	if isNull {
+		id = resolveSelector(*request.Selector, &state)
 	}
+	found, err := a.findVersion(ctx, config, head, id, true)
+	switch {
+	case err != nil:
+		return Item{}, err
+	case found.Entry != nil:
+		if request.Selector != nil && (id != request.ID || request.HeadVersion.IsBelow(found.Entry.GetLastChange())) {
+			return Item{}, createChangedError(head.Entry)
+		}
+	case isNull:
+		// An interrupted put may still add a null version after the head that the caller has read, until that has a successor (R7).
+		// If the head names a row that has gone, it has one already, and the proposal will lose.
+		if id.IsZero() && head.Entry.Version != request.HeadVersion {
+			return Item{}, nil
+		}
+	default:
+		if isFound, err := a.hasUnadmittedRow(ctx, config, change); err != nil || !isFound {
+			return Item{}, err
+		}
+	}
+	return a.createRemovalHead(ctx, config, change, id)
+}
+
+// hasUnadmittedRow reports whether the version to delete has an archive row that only the key's next version would admit. A
+// forced promotion or recovery can keep a row and lose the heads that follow its version.
+func (a Archive) hasUnadmittedRow(ctx context.Context, config *routing.Config, change Change) (bool, error) {
+	id := change.Request.ID
+	if !change.Head.Entry.GetVersionState().ID.IsBelow(id) || !id.IsBelow(change.Token.Version) {
+		return false, nil
+	}
+	row, err := a.ReadItem(ctx, config, object.FormatArchiveKey(change.Request.Key, id), true)
+	return err == nil && row.Entry.IsLive(), err
+}
+
+// createRemovalHead repeats the current version, or promotes the newest noncurrent one if id is current (A3). The pending
+// change of the head must have been applied. The zero id deletes nothing.
+func (a Archive) createRemovalHead(ctx context.Context, config *routing.Config, change Change, id object.Version) (Item, error) {
+	head := change.Head
 	state := head.Entry.GetVersionState()
-	if id != state.ID {
-		return change.createHead(config, head, state.CreateRemovalState(id, nil), head.Entry.GetReportedTime())
+	if !state.HasVersion() {
+		return change.createHead(config, head, state.CreateRemovalState(id, &state), change.Token.ModifiedAt)
+	} else if id != state.ID {
+		next := state.CreateRemovalState(id, nil)
+		next.LastChange = head.Entry.GetLastChange()
+		return change.createHead(config, head, next, head.Entry.GetReportedTime())
 	}
 	promoted, err := a.readNewestNoncurrent(ctx, config, head)
 	if err != nil {
@@ -54,16 +98,27 @@ func (a Archive) prepareRemoval(ctx context.Context, config *routing.Config, cha
 	} else if change.Request.Action == wire.ExpireVersion && promoted.Entry.IsLive() { // The sweeper's listing has missed that row.
 		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the current version of key %q is not its only one", head.Entry.Key)
 	}
+	next := state.CreateRemovalState(id, new(promoted.Entry.GetVersionState()))
+	next.LastChange = promoted.Entry.GetLastChange()
 	// The key's content changes, so its date must: a cache would take an earlier one for "not modified".
-	return change.createHead(config, promoted, state.CreateRemovalState(id, new(promoted.Entry.GetVersionState())), change.Token.ModifiedAt)
+	return change.createHead(config, promoted, next, change.Token.ModifiedAt)
 }
 
-// prepareExpiry is prepareRemoval, or deletes the current object, if nothing has changed since the sweeper's listing (B1).
+func createChangedError(head *object.Entry) error {
+	return wire.NewError(wire.CodePreconditionFailed, "key %q has been changed since it was read, and has version %s", head.Key, head.Version)
+}
+
+// prepareExpiry deletes a version or the current object, if that is as due as in the sweeper's listing (B1).
 func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, change Change) (Item, error) {
 	head, request := change.Head, change.Request
-	if head.Entry.Version != request.HeadVersion || config.StateVersion != request.StateVersion {
-		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the key has version %s, and the bucket state version %d", head.Entry.Version, config.StateVersion)
-	} else if !request.ID.IsZero() {
+	if config.StateVersion != request.StateVersion {
+		return Item{}, wire.NewError(wire.CodePreconditionFailed, "bucket %s has state version %d", config.Name, config.StateVersion)
+	} else if head.Entry.Version != request.HeadVersion {
+		if isDue, err := a.isStillDue(ctx, config, change); err != nil || !isDue {
+			return Item{}, cmp.Or(err, createChangedError(head.Entry))
+		}
+	}
+	if !request.ID.IsZero() {
 		return a.prepareRemoval(ctx, config, change)
 	}
 	var state object.VersionState
@@ -77,10 +132,39 @@ func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, chan
 	return change.createHead(config, Item{Entry: new(object.Entry)}, state, change.Token.ModifiedAt)
 }
 
+// isStillDue reports whether an expiry names a noncurrent version that the writes since its listing have left due. A new
+// version cannot spare it, but a change of its tags or the delete of a newer version can.
+func (a Archive) isStillDue(ctx context.Context, config *routing.Config, change Change) (bool, error) {
+	head, request := change.Head, change.Request
+	successor, err := a.findVersion(ctx, config, head, request.SuccessorID, true)
+	if err != nil || successor.Entry == nil {
+		return false, err
+	}
+	found, err := a.findVersion(ctx, config, head, request.ID, true)
+	if err != nil || found.Entry == nil || request.HeadVersion.IsBelow(found.Entry.GetLastChange()) {
+		return false, err
+	}
+	state, rows := head.Entry.GetVersionState(), a.openKeyRows(config, request.Key)
+	before := state.ID
+	for range request.KeptCount {
+		row, err := rows.findNoncurrent(ctx, request.Key, &state, before)
+		if err != nil || row == nil || !request.ID.IsBelow(row.VersionState.ID) {
+			return false, err
+		}
+		before = row.VersionState.ID
+	}
+	return true, nil
+}
+
+// openKeyRows returns a cursor over the archive rows of key.
+func (a Archive) openKeyRows(config *routing.Config, key string) *rowCursor {
+	return &rowCursor{archive: a, config: config, prefix: object.FormatArchivePrefix(key), from: config.Interval.ComputeRoutingKey(key)}
+}
+
 // readNewestNoncurrent returns the archive row of the version before that of head, or an empty tombstone.
 func (a Archive) readNewestNoncurrent(ctx context.Context, config *routing.Config, head Item) (Item, error) {
 	key, state := head.Entry.Key, head.Entry.GetVersionState()
-	rows := rowCursor{archive: a, config: config, prefix: object.FormatArchivePrefix(key), from: config.Interval.ComputeRoutingKey(key)}
+	rows := a.openKeyRows(config, key)
 	for before := state.ID; config.Settings.IsVersioned(); {
 		row, err := rows.findNoncurrent(ctx, key, &state, before)
 		if err != nil {
@@ -101,7 +185,7 @@ func (a Archive) readNewestNoncurrent(ctx context.Context, config *routing.Confi
 func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, change Change) (Item, error) {
 	head, request := change.Head, change.Request
 	if head.Entry.Version != request.HeadVersion {
-		return Item{}, wire.NewError(wire.CodePreconditionFailed, "the key has version %s", head.Entry.Version)
+		return Item{}, createChangedError(head.Entry)
 	}
 	found, err := a.findVersion(ctx, config, head, request.ID, false)
 	if err != nil {
@@ -133,7 +217,7 @@ func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, c
 	if request.ID == state.ID {
 		head.Entry = &tagged
 	} else {
-		next.RetaggedID, next.Tags = request.ID, request.Tags
+		next.RetaggedID, next.Tags, next.LastChange = request.ID, request.Tags, head.Entry.GetLastChange()
 	}
 	return change.createHead(config, head, next, head.Entry.GetReportedTime())
 }

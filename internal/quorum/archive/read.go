@@ -24,10 +24,13 @@ func (a Archive) ReadVersion(ctx context.Context, config *routing.Config, reques
 			return nil, err
 		case found.Entry != nil:
 			return createVersionReply(request, found, head.Entry.Version)
-		case !request.Selector.IsNull || id.IsZero() || head.Entry.Version == previousHead:
+		case request.Selector.IsNull && !id.IsZero() && head.Entry.Version != previousHead:
+			previousHead = head.Entry.Version // A later null version may have replaced that of the head.
+		case request.AcceptsAbsence:
+			return &wire.GetVersionReply{Entry: object.Entry{Key: request.Key, IsTombstone: true}, HeadVersion: head.Entry.Version}, nil
+		default:
 			return nil, createNotFoundError(request.Key)
 		}
-		previousHead = head.Entry.Version // A later null version may have replaced that of the head.
 	}
 }
 
@@ -66,7 +69,7 @@ func createVersionReply(request *wire.GetVersionRequest, found Item, headVersion
 	state = state.GetIdentity()
 	entry.Key, entry.Version, entry.ModifiedAt, entry.IsTombstone = request.Key, state.ID, state.CreatedAt, state.IsMarker
 	entry.Attributes = object.SetAttribute(entry.Attributes, object.VersionStateAttribute, state.Encode())
-	return &wire.GetVersionReply{Entry: entry, Body: found.Body, HeadVersion: headVersion}, nil
+	return &wire.GetVersionReply{Entry: entry, Body: found.Body, HeadVersion: headVersion, LastChange: found.Entry.GetLastChange()}, nil
 }
 
 func createNotFoundError(key string) error {

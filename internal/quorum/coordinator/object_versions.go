@@ -27,7 +27,13 @@ func (c *Coordinator) createVersionedToken(ctx context.Context, config *routing.
 	if err != nil {
 		return token, err
 	}
-	defer func() { endTurn(err == nil) }()
+	defer func() {
+		if err == nil {
+			endTurn(queuedPutDelay)
+		} else {
+			endTurn(0)
+		}
+	}()
 	token, found, err := c.createOrderedToken(ctx, config, request, true)
 	if err != nil {
 		return token, err
@@ -93,7 +99,7 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 		}
 		for attempt := 0; ; attempt++ {
 			start := time.Now()
-			*reply, err = c.attemptChange(ctx, config, request)
+			*reply, err = c.attemptChange(ctx, config, request, request.HasTurn && attempt == 0)
 			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
 				return err
 			} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
@@ -103,13 +109,23 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 	})
 }
 
-func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (reply wire.ChangeVersionReply, err error) {
-	endTurn, err := c.waitForKey(ctx, config, request.Key)
-	if err != nil {
-		return reply, err
+func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest, hasTurn bool) (reply wire.ChangeVersionReply, err error) {
+	endTurn := func(time.Duration) {}
+	if !hasTurn {
+		if endTurn, err = c.waitForKey(ctx, config, request.Key); err != nil {
+			return reply, err
+		}
 	}
 	next, isSkipped, err := c.prepareChange(ctx, config, request)
-	if endTurn(next.Entry != nil); next.Entry == nil {
+	switch {
+	case next.Entry != nil:
+		endTurn(queuedPutDelay)
+	case request.Selector != nil && wire.GetCode(err) == wire.CodePreconditionFailed:
+		endTurn(repeatedChangeDelay) // At the end of a busy key's queue, every repetition would be outdated too.
+	default:
+		endTurn(0)
+	}
+	if next.Entry == nil {
 		return wire.ChangeVersionReply{IsSkipped: isSkipped}, err
 	}
 	if err = c.waitForWriteLimit(ctx, config, len(next.Body)); err == nil {
@@ -131,6 +147,8 @@ func (c *Coordinator) prepareChange(ctx context.Context, config *routing.Config,
 	token, err := completeToken(config, tokenRequest, found, 0)
 	if err != nil {
 		return next, false, err
+	} else if token.ShouldYield && request.Action == wire.ExpireVersion { // A sweep's consecutive writes would starve a client's.
+		return next, false, wire.NewError(wire.CodeConflict, "a write of key %q has priority", request.Key)
 	}
 	return c.getArchive().PrepareChange(ctx, config, archive.Change{Request: request, Head: found.getItem(), Token: token,
 		CheckSpace: func(kind wire.WriteKind) error { return c.checkFreeSpace(ctx, config, request.Key, kind) }})

@@ -38,6 +38,8 @@ type GetVersionRequest struct {
 	Key        string
 	Selector   VersionSelector
 	IsHeadOnly bool // The read then also succeeds if the body is damaged.
+	// AcceptsAbsence replaces CodeNotFound by a reply whose Entry is a tombstone with the zero Version.
+	AcceptsAbsence bool
 }
 
 // GetVersionReply answers a GetVersionRequest.
@@ -46,6 +48,7 @@ type GetVersionReply struct {
 	Entry       object.Entry
 	Body        []byte         // The whole inline body.
 	HeadVersion object.Version // Of the key's entry.
+	LastChange  object.Version // See object.Entry.GetLastChange. Release fbce5825 omits it.
 }
 
 // VersionAction is what a ChangeVersionRequest does.
@@ -53,14 +56,15 @@ type VersionAction uint8
 
 // Actions on a version. A late or repeated request for any of them undoes no later write.
 const (
-	// RemoveVersion deletes the version for good, and succeeds if it does not exist (A3).
+	// RemoveVersion deletes the version for good, and succeeds if it does not exist (A3). It fails with
+	// CodePreconditionFailed if Selector selects another version than ID, or one that has changed since HeadVersion (A7).
 	RemoveVersion VersionAction = iota + 1
 	// TagVersion replaces its tags. It fails with CodePreconditionFailed unless the key's entry has HeadVersion.
 	TagVersion
 	// RestoreVersion adds a copy of it, or a delete marker if ID is zero, unless the key was written since StateVersion.
 	RestoreVersion
 	// ExpireVersion is RemoveVersion, or an ordinary delete if ID is zero. It fails with CodePreconditionFailed unless the
-	// key's entry has HeadVersion, and the bucket StateVersion (B1), or if it would promote a version. Only a node's own sweeper uses it.
+	// version is still due and the bucket has StateVersion (B1), or if it would promote a version. Only a node's own sweeper uses it.
 	ExpireVersion
 	// SetVersionACL is TagVersion for object.ACLAttribute. It changes only the current version.
 	SetVersionACL
@@ -83,6 +87,15 @@ type ChangeVersionRequest struct {
 	HeadVersion  object.Version
 	Tags         string // The value of the attribute that Action sets.
 	StateVersion uint64 // Of the bucket, when the restore or the sweep began (R17).
+	// Selector is how the caller has selected ID under HeadVersion. ID is zero if that has selected no version. Selector is
+	// nil for a restore, an expiry and a client of release fbce5825.
+	Selector *VersionSelector
+	// HasTurn says that the coordinator has just refused this change, and holds up the key's other writes for its repetition.
+	HasTurn bool
+
+	// A noncurrent version is due for ExpireVersion while the version SuccessorID and KeptCount newer noncurrent ones exist.
+	SuccessorID object.Version `msg:"-"`
+	KeptCount   int            `msg:"-"`
 }
 
 // ChangeVersionReply answers a ChangeVersionRequest.

@@ -71,8 +71,8 @@ func (z *ChangeVersionReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChangeVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -92,6 +92,19 @@ func (z *ChangeVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Tags)
 	o = msgp.AppendUint64(o, z.StateVersion)
+	if z.Selector == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Selector.ID.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Selector", "ID")
+			return
+		}
+		o = msgp.AppendBool(o, z.Selector.IsNull)
+	}
+	o = msgp.AppendBool(o, z.HasTurn)
 	return
 }
 
@@ -164,6 +177,59 @@ func (z *ChangeVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Selector = nil
+		} else {
+			if z.Selector == nil {
+				z.Selector = new(VersionSelector)
+			}
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selector")
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Selector.ID.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Selector", "ID")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Selector.IsNull, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Selector", "IsNull")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HasTurn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HasTurn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -179,6 +245,12 @@ func (z *ChangeVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChangeVersionRequest) Msgsize() (s int) {
 	s = 1 + z.Target.Msgsize() + msgp.StringPrefixSize + len(z.Key) + z.ID.Msgsize() + msgp.Uint8Size + z.HeadVersion.Msgsize() + msgp.StringPrefixSize + len(z.Tags) + msgp.Uint64Size
+	if z.Selector == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Selector.ID.Msgsize() + msgp.BoolSize
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -242,8 +314,8 @@ func (z *ClockReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetVersionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Entry.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Entry")
@@ -253,6 +325,11 @@ func (z *GetVersionReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.HeadVersion.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "HeadVersion")
+		return
+	}
+	o, err = z.LastChange.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastChange")
 		return
 	}
 	return
@@ -307,6 +384,14 @@ func (z *GetVersionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastChange.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastChange")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -321,15 +406,15 @@ func (z *GetVersionReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetVersionReply) Msgsize() (s int) {
-	s = 1 + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Body) + z.HeadVersion.Msgsize()
+	s = 1 + z.Entry.Msgsize() + msgp.BytesPrefixSize + len(z.Body) + z.HeadVersion.Msgsize() + z.LastChange.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *GetVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -345,6 +430,7 @@ func (z *GetVersionRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Selector.IsNull)
 	o = msgp.AppendBool(o, z.IsHeadOnly)
+	o = msgp.AppendBool(o, z.AcceptsAbsence)
 	return
 }
 
@@ -415,6 +501,14 @@ func (z *GetVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsAbsence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsAbsence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -429,7 +523,7 @@ func (z *GetVersionRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GetVersionRequest) Msgsize() (s int) {
-	s = 1 + z.Target.Msgsize() + msgp.StringPrefixSize + len(z.Key) + 1 + z.Selector.ID.Msgsize() + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Target.Msgsize() + msgp.StringPrefixSize + len(z.Key) + 1 + z.Selector.ID.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
