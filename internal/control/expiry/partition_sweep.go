@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -37,7 +38,7 @@ type partitionSweep struct {
 
 type candidate struct {
 	lifecycle.Candidate
-	id object.Version
+	id, successorID object.Version
 }
 
 // listedKey is what a listing has shown of one key, under the entry headVersion.
@@ -45,8 +46,9 @@ type listedKey struct {
 	key          string
 	headVersion  object.Version
 	versionCount int
-	lastCreated  time.Time   // Of the oldest version so far.
-	candidates   []candidate // From the newest. They are due unless their tags spare them.
+	lastCreated  time.Time      // Of the oldest version so far.
+	lastID       object.Version // Of that version.
+	candidates   []candidate    // From the newest. They are due unless their tags spare them.
 }
 
 func (p *partitionSweep) isDue(c *lifecycle.Candidate) bool {
@@ -86,11 +88,11 @@ func (p *partitionSweep) expireKeys(ctx context.Context) error {
 func (p *partitionSweep) addVersion(listed *listedKey, item *wire.ListItem) {
 	state := item.VersionState
 	added := candidate{lifecycle.Candidate{Key: item.Key, Size: item.Size, IsMarker: state.IsMarker, MatchesAllTags: true,
-		NewerCount: listed.versionCount, Since: listed.lastCreated}, state.ID}
+		NewerCount: listed.versionCount, Since: listed.lastCreated}, state.ID, listed.lastID}
 	if p.isDue(&added.Candidate) && len(listed.candidates) < maxKeyCandidates {
 		listed.candidates = append(listed.candidates, added)
 	}
-	listed.versionCount, listed.lastCreated = listed.versionCount+1, time.Unix(0, state.CreatedAt)
+	listed.versionCount, listed.lastCreated, listed.lastID = listed.versionCount+1, time.Unix(0, state.CreatedAt), state.ID
 }
 
 // listVersions visits the versions with prefix, up to the end of the partition.
@@ -116,8 +118,8 @@ func (p *partitionSweep) listVersions(ctx context.Context, prefix string, visit 
 	return nil
 }
 
-// expireKey works from the oldest version. Each delete is conditional on the key's entry and on the bucket's state, so any
-// write, change of tags or change of rules since the listing leaves the key to the next sweep (B1).
+// expireKey works from the oldest version. A write or a change of rules since the listing that may have spared a version
+// leaves the rest of the key to the next sweep (B1).
 func (p *partitionSweep) expireKey(ctx context.Context, listed *listedKey) error {
 	for _, expired := range slices.Backward(listed.candidates) {
 		if expired.NewerCount == 0 && expired.IsMarker && listed.versionCount > 1 {
@@ -149,9 +151,14 @@ func (p *partitionSweep) expireVersion(ctx context.Context, listed *listedKey, e
 			return nil
 		}
 	}
+	rule, _ := p.rules.FindExpiry(&expired.Candidate, p.day)
+	request.SuccessorID, request.KeptCount = expired.successorID, rule.KeptNoncurrentCount
 	reply, err := p.coordinator.ChangeVersion(ctx, p.config, request)
 	if err == nil {
-		listed.headVersion, listed.versionCount = reply.HeadVersion, listed.versionCount-1
+		if reply.HeadVersion == consensus.ComputeSuccessor(p.config, listed.key, listed.headVersion) { // No other write has followed the listing.
+			listed.headVersion = reply.HeadVersion
+		}
+		listed.versionCount--
 		count.Add(1)
 	}
 	return err
