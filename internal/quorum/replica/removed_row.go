@@ -23,12 +23,13 @@ func createRemovalTombstone(entry *object.Entry) *object.Entry {
 	return nil
 }
 
-// createReplacementTombstone returns the tombstone of the archive row of held, if a write from before versioning has replaced that
-// null version, or nil. A competing token may have archived it (A2), and no head names that row. values are the key's accepted
-// values. If entry closes the instance of one, R7 has chosen entry, so no later head can admit a row that is obsolete under it.
-func createReplacementTombstone(entry, held *object.Entry, values []*storage.Accepted) *object.Entry {
+// createReplacementTombstone returns the tombstone of the archive row of held, if a write from before the bucket's current state has
+// replaced that null version, or nil. A competing token may have archived it (A2), and no head names that row. values are the key's
+// accepted values. If entry closes the instance of one, R7 has chosen entry, so no later head can admit a row that is obsolete under it.
+func createReplacementTombstone(config *routing.Config, entry, held *object.Entry, values []*storage.Accepted) *object.Entry {
 	if !slices.ContainsFunc(values, func(value *storage.Accepted) bool {
-		return value.Base.IsBelow(entry.Version) && value.GetHiddenEntry().GetAttribute(object.VersionStateAttribute) == ""
+		state := object.DecodeVersionState(value.GetHiddenEntry().GetAttribute(object.VersionStateAttribute))
+		return value.Base.IsBelow(entry.Version) && !state.IsWrittenSince(uint64(config.GetBucketID()), config.StateVersion)
 	}) {
 		return nil
 	}
@@ -47,7 +48,7 @@ func (r *Replica) storeRowTombstones(transaction *storage.Transaction, sourceID 
 		_, err = transaction.PutEntry(sourceID, tombstone, nil)
 	}
 	if err == nil && r.pending.Config.Settings.IsVersioned() && !object.IsHiddenKey(entry.Key) {
-		if tombstone := createReplacementTombstone(entry, held, values); tombstone != nil {
+		if tombstone := createReplacementTombstone(r.pending.Config, entry, held, values); tombstone != nil {
 			_, err = transaction.PutEntry(sourceID, tombstone, nil)
 			r.ownRowSequence = transaction.GetLastSequence()
 		}
