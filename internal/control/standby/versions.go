@@ -3,6 +3,7 @@ package standby
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,21 +50,48 @@ func isVersionedHead(entry *object.Entry) bool {
 	return !object.IsArchiveKey(entry.Key) && entry.GetAttribute(object.VersionStateAttribute) != ""
 }
 
-// storePrecedingRows returns once the standby's archive rows show every write that precedes head (A2). The watch may deliver them
-// much later, and a forced promotion would then lose versions that the standby has reported as copied.
+// importHead stores head between the archive rows that precede it and the tombstones of those that the origin has removed. The
+// tombstone of a version that is still current in the standby would destroy it at the first put after a forced promotion.
+func (w *worker) importHead(ctx context.Context, bucket string, head *object.Entry, inline []byte) error {
+	var removedKeys []string
+	err := w.retryStep(ctx, wire.CodeSuperseded, func() (err error) { // An outage in this step does not restart a large object either.
+		removedKeys, err = w.storePrecedingRows(ctx, bucket, head)
+		return wrapError(err, fmt.Sprintf("copy the versions of key %q", head.Key))
+	})
+	if err == nil {
+		err = w.importEntry(ctx, bucket, head, inline)
+	}
+	if err != nil || len(removedKeys) == 0 {
+		return err
+	}
+	// A later head may have promoted one of the versions before its removal. The watch then brings each row to removeRowAfterHead.
+	if latest, err := w.readOriginEntry(ctx, head.Key); err != nil || latest.Version != head.Version {
+		return wrapError(err, "read from the origin")
+	}
+	var removals errgroup.Group
+	removals.SetLimit(rowConcurrency)
+	for _, key := range removedKeys {
+		removals.Go(func() error { return w.removeRow(ctx, key) })
+	}
+	return removals.Wait()
+}
+
+// storePrecedingRows returns once the standby has the archive rows of every write that precedes head (A2). The watch may deliver them
+// much later, and a forced promotion would then lose versions that the standby has reported as copied. removedKeys are the
+// standby's rows that the origin no longer has.
 //
 // Every stored head has passed this step. So the result does not depend on which head it replaces, and concurrent copies need no order.
 // CodeSuperseded means that the origin no longer has the rows of head, so that only a later head can be copied.
-func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *object.Entry) error {
+func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *object.Entry) (removedKeys []string, err error) {
 	if !w.getRoot().Settings.IsVersioned() { // The origin has enabled it since the watch's batch.
 		if err := w.adoptVersioning(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	rows, next := archive.Archive{Quorum: standbyRows{worker: w, bucket: bucket}}, head.GetVersionState()
 	held, err := rows.ReadItem(ctx, nil, head.Key, !next.HasOlder)
 	if err != nil || !held.Entry.Version.IsBelow(head.Version) {
-		return err
+		return nil, err
 	}
 	// The origin has stored these rows too, or later ones or their tombstones.
 	err = rows.ApplyPendingChange(ctx, nil, held.Entry)
@@ -71,20 +99,20 @@ func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *ob
 		err = w.importEntry(ctx, bucket, object.CreateArchiveRow(held.Entry), held.Body)
 	}
 	if err != nil || head.Version == held.Entry.Version.GetSuccessor() {
-		return err
+		return nil, err
 	}
 	origin, err := w.origin.dispatcher.GetState(ctx, w.origin.name)
 	if err != nil || !next.HasOlder && head.Version == consensus.ComputeSuccessor(origin, head.Key, held.Entry.Version) {
-		return err
+		return nil, err
 	}
-	if err := w.copySkippedRows(ctx, bucket, head, held.Entry.Version); err != nil || next.NullID.IsZero() {
-		return err
+	if removedKeys, err = w.copySkippedRows(ctx, bucket, head, held.Entry.Version); err != nil || next.NullID.IsZero() {
+		return removedKeys, err
 	}
 	latest, err := w.readOriginEntry(ctx, head.Key)
 	if state := latest.GetVersionState(); err == nil && state.NullID != next.NullID && state.ID != next.NullID {
-		return wire.NewError(wire.CodeSuperseded, "the origin has replaced the null version during the copy")
+		return nil, wire.NewError(wire.CodeSuperseded, "the origin has replaced the null version during the copy")
 	}
-	return wrapError(err, "read from the origin")
+	return removedKeys, wrapError(err, "read from the origin")
 }
 
 // removeRowAfterHead copies the origin's current head, and then stores the tombstone of the archive row with rowKey. A put removes
@@ -114,8 +142,9 @@ func (w *worker) removeRow(ctx context.Context, rowKey string) error {
 	return err
 }
 
-// copySkippedRows copies the rows that the origin's heads between heldVersion and head have added, changed or removed.
-func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *object.Entry, heldVersion object.Version) error {
+// copySkippedRows copies the rows that the origin's heads between heldVersion and head have added or changed. It returns
+// the keys of the standby's rows that they have removed.
+func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *object.Entry, heldVersion object.Version) (removedKeys []string, err error) {
 	listOrigin := func(after object.Version) (map[string]wire.ListItem, error) {
 		rows, err := listRows(ctx, w.origin.dispatcher, w.origin.name, w.origin.bucketID, head, after)
 		return rows, wrapError(err, "list the origin's versions")
@@ -130,18 +159,15 @@ func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *objec
 		}
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	heldRows, err := listRows(ctx, w.service.options.Dispatcher, bucket, w.record.BucketID, head, after)
 	if err != nil {
-		return wrapError(err, "list the standby's versions")
+		return nil, wrapError(err, "list the standby's versions")
 	}
-	// The tombstone of any other row waits for removeRowAfterHead, since head itself decides whether that row is a version (A4).
-	currentID := head.GetVersionState().ID
-	needsTombstone := func(row *wire.ListItem) bool { return !row.VersionState.IsNull && row.VersionState.ID != currentID }
-	for key, row := range heldRows {
-		if _, isLive := originRows[key]; !isLive && needsTombstone(&row) {
-			originRows[key] = wire.ListItem{Key: key, Version: object.MaxVersion, VersionState: row.VersionState} // Its tombstone.
+	for key, row := range heldRows { // A token may have archived the current version since the origin's listing.
+		if _, isLive := originRows[key]; !isLive && row.VersionState.ID != head.GetVersionState().ID {
+			removedKeys = append(removedKeys, key)
 		}
 	}
 	var copies errgroup.Group
@@ -151,14 +177,12 @@ func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *objec
 			copies.Go(func() error {
 				if err := w.tryCopyOnce(ctx, &row); !errors.Is(err, errRowRemoved) {
 					return err
-				} else if needsTombstone(&row) {
-					return w.removeRow(ctx, key)
 				}
-				return nil
+				return nil // The watch reports that removal.
 			})
 		}
 	}
-	return copies.Wait()
+	return removedKeys, copies.Wait()
 }
 
 // listRows returns, by their keys, the live archive rows of head's key whose IDs lie between after and the version of head.
