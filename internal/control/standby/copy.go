@@ -178,14 +178,11 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 			return err
 		}
 	}
-	if isVersionedHead(entry) { // An outage in this step does not restart a large object either.
-		if err := w.retryStep(ctx, wire.CodeSuperseded, func() error {
-			return wrapError(w.storePrecedingRows(ctx, bucket, entry), fmt.Sprintf("copy the versions of key %q", entry.Key))
-		}); err != nil {
-			return err
-		}
+	store := w.importEntry
+	if isVersionedHead(entry) {
+		store = w.importHead
 	}
-	if err := w.importEntry(ctx, bucket, entry, found.Body); err != nil {
+	if err := store(ctx, bucket, entry, found.Body); err != nil {
 		return err
 	}
 	w.countCopy(1, len(found.Body))
