@@ -39,13 +39,31 @@ func NeedsPreparation(head *object.Entry) bool {
 	return state.HasVersion() || state.HasPendingChange()
 }
 
-// PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2).
+// ErrRowRemoved says that the current version cannot be archived under its ID, and needs wire.ReissueVersion.
+var ErrRowRemoved = wire.NewError(wire.CodeUnavailable, "the archive row of the current version has been removed")
+
+// isRowRemoved reports whether a forced recovery has kept the tombstone of the archive row of head's version, but has lost the
+// head that deleted that version.
+func (a Archive) isRowRemoved(ctx context.Context, config *routing.Config, head *object.Entry) (bool, error) {
+	state := head.GetVersionState()
+	if !state.HasVersion() || state.ID.GetEpoch() >= config.Epoch {
+		return false, nil
+	}
+	row, err := a.ReadItem(ctx, config, object.FormatArchiveKey(head.Key, state.ID), true)
+	return err == nil && row.Entry.Version == object.MaxVersion, err
+}
+
+// PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2). It may return ErrRowRemoved.
 func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, head Item, isNull bool) error {
 	state := head.Entry.GetVersionState()
 	if !state.IsKeptBy(isNull) {
 		return a.ApplyPendingChange(ctx, config, head.Entry)
 	} else if head.IsDamaged {
 		return createDamageError(head.Entry.Key, &state)
+	} else if isRemoved, err := a.isRowRemoved(ctx, config, head.Entry); err != nil {
+		return err
+	} else if isRemoved {
+		return ErrRowRemoved
 	}
 	var group errgroup.Group
 	if state.HasPendingChange() {

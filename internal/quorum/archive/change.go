@@ -30,6 +30,8 @@ func (a Archive) PrepareChange(ctx context.Context, config *routing.Config, chan
 		return a.prepareRestore(ctx, config, change)
 	case wire.ExpireVersion:
 		next, err = a.prepareExpiry(ctx, config, change)
+	case wire.ReissueVersion:
+		next, err = a.prepareReissue(ctx, config, change)
 	default:
 		err = wire.NewError(wire.CodeInvalid, "unknown version action %d", change.Request.Action)
 	}
@@ -256,6 +258,20 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	return next, false, err
 }
 
+// prepareReissue repeats the current version under a new ID, if its archive row has been removed.
+func (a Archive) prepareReissue(ctx context.Context, config *routing.Config, change Change) (Item, error) {
+	head := change.Head
+	if isRemoved, err := a.isRowRemoved(ctx, config, head.Entry); err != nil || !isRemoved {
+		return Item{}, err
+	} else if err := a.ApplyPendingChange(ctx, config, head.Entry); err != nil {
+		return Item{}, err
+	}
+	state := head.Entry.GetVersionState()
+	next := state.CreateRewrittenState()
+	next.ID = change.Token.Version
+	return change.createHead(config, head, next, head.Entry.GetReportedTime())
+}
+
 // createHead returns the successor of c.Head that has the body and the attributes of content.
 func (c *Change) createHead(config *routing.Config, content Item, state object.VersionState, modifiedAt int64) (Item, error) {
 	if content.IsDamaged {
@@ -266,7 +282,7 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 	head.Version, head.WriterID, head.ModifiedAt = c.Token.Version, c.Token.WriterID, modifiedAt
 	if config.Settings.IsVersioned() || state.HasVersion() { // Otherwise it is an ordinary tombstone.
 		state.BucketID, state.StateVersion = uint64(config.GetBucketID()), config.StateVersion
-		if c.Request.Action == wire.ExpireVersion { // It is no write that a restore must preserve, and it hides none.
+		if c.Request.Action == wire.ExpireVersion || c.Request.Action == wire.ReissueVersion { // It is no write that a restore must preserve, and it hides none.
 			base := c.Head.Entry.GetVersionState()
 			state.BucketID, state.StateVersion = base.BucketID, base.StateVersion
 		}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
@@ -23,6 +24,28 @@ func addsVersion(config *routing.Config, request *wire.TokenRequest) bool {
 
 // createVersionedToken returns the token of a write that adds a version, without a MAC, once the base is archived (A2).
 func (c *Coordinator) createVersionedToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (token wire.Token, err error) {
+	err = c.runWithArchivableHead(ctx, config, request.Key, func() (err error) {
+		token, err = c.attemptVersionedToken(ctx, config, request)
+		return err
+	})
+	return token, err
+}
+
+// runWithArchivableHead runs addVersion, and runs it again if the current version of key has needed a new ID (A2).
+func (c *Coordinator) runWithArchivableHead(ctx context.Context, config *routing.Config, key string, addVersion func() error) error {
+	if err := addVersion(); !errors.Is(err, archive.ErrRowRemoved) {
+		return err
+	}
+	_, err := c.repeatChange(ctx, config, &wire.ChangeVersionRequest{Key: key, Action: wire.ReissueVersion})
+	if wire.GetCode(err) == wire.CodeOutcomeUnknown { // The caller's own write has stored nothing.
+		return wire.NewError(wire.CodeUnavailable, "give the current version of key %q a new ID: %v", key, err)
+	} else if err != nil {
+		return err
+	}
+	return addVersion()
+}
+
+func (c *Coordinator) attemptVersionedToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (token wire.Token, err error) {
 	endTurn, err := c.waitForKey(ctx, config, request.Key)
 	if err != nil {
 		return token, err
@@ -97,16 +120,23 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 		} else if err := c.importIfUnwritten(ctx, config, request.Key); err != nil {
 			return err
 		}
-		for attempt := 0; ; attempt++ {
-			start := time.Now()
-			*reply, err = c.attemptChange(ctx, config, request, request.HasTurn && attempt == 0)
-			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
-				return err
-			} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
-				return wire.NewError(wire.CodeUnavailable, "%v", err)
-			}
-		}
+		return c.runWithArchivableHead(ctx, config, request.Key, func() (err error) {
+			*reply, err = c.repeatChange(ctx, config, request)
+			return err
+		})
 	})
+}
+
+func (c *Coordinator) repeatChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (wire.ChangeVersionReply, error) {
+	for attempt := 0; ; attempt++ {
+		start := time.Now()
+		reply, err := c.attemptChange(ctx, config, request, request.HasTurn && attempt == 0)
+		if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
+			return reply, err
+		} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
+			return reply, wire.NewError(wire.CodeUnavailable, "%v", err)
+		}
+	}
 }
 
 func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest, hasTurn bool) (reply wire.ChangeVersionReply, err error) {

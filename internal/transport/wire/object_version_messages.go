@@ -68,6 +68,8 @@ const (
 	ExpireVersion
 	// SetVersionACL is TagVersion for object.ACLAttribute. It changes only the current version.
 	SetVersionACL
+	// ReissueVersion gives the current version a new ID, if the old one can have no archive row. Only a coordinator uses it.
+	ReissueVersion
 )
 
 // GetAttribute returns the name of the attribute that a, which is TagVersion or SetVersionACL, replaces.
