@@ -99,7 +99,8 @@ func TestVersionsAndMarkerExpireInTurn(t *testing.T) {
 func TestChangeAfterListingStopsExpiry(t *testing.T) {
 	for name, change := range map[string]func(s *scenario, client versionClient, first, second object.Version) (expected []object.Version){
 		"overwrite": func(s *scenario, _ versionClient, first, second object.Version) []object.Version {
-			return []object.Version{s.addVersion(s.newPut(testKey), "b"), second, first}
+			s.expectExpiry(first) // It stays due, unlike the object that was current.
+			return []object.Version{s.addVersion(s.newPut(testKey), "b"), second}
 		},
 		"promotion": func(s *scenario, client versionClient, first, second object.Version) []object.Version {
 			require.NoError(s.t, client.removeVersion(testKey, second))
