@@ -197,10 +197,8 @@ func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, c
 	} else if found.IsDamaged {
 		return Item{}, createDamageError(request.Key, new(found.Entry.GetVersionState()))
 	}
-	if request.Action == wire.SetVersionACL && request.ID != head.Entry.GetVersionState().ID {
-		if found.Entry.GetAttribute(object.ACLAttribute) == request.Tags {
-			return Item{}, nil
-		}
+	// A repeated ACL is written too, so that no abandoned delete of the version follows it (A7).
+	if request.Action == wire.SetVersionACL && request.ID != head.Entry.GetVersionState().ID && found.Entry.GetAttribute(object.ACLAttribute) != request.Tags {
 		return Item{}, wire.NewError(wire.CodeInvalid, "the ACL of a noncurrent version of key %q cannot be changed", request.Key)
 	}
 	tagged := *found.Entry
@@ -219,7 +217,7 @@ func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, c
 	if request.ID == state.ID {
 		head.Entry = &tagged
 	} else {
-		next.RetaggedID, next.Tags, next.LastChange = request.ID, request.Tags, head.Entry.GetLastChange()
+		next.RetaggedID, next.Tags, next.LastChange = request.ID, tagged.GetAttribute(object.TagsAttribute), head.Entry.GetLastChange()
 	}
 	return change.createHead(config, head, next, head.Entry.GetReportedTime())
 }

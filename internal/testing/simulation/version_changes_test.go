@@ -72,6 +72,21 @@ func TestLateDeleteOfVersionIsRefusedOnlyAfterChangeOfThatVersion(t *testing.T) 
 	})
 }
 
+func TestLateDeleteOfVersionDoesNotFollowRepetitionOfItsACL(t *testing.T) {
+	runVersionScenario(t, func(s *scenario) {
+		first, second, client := s.addVersion(s.newPut(testKey)), s.addVersion(s.newPut(testKey)), s.newVersionClient()
+		ctx, selector := s.t.Context(), wire.VersionSelector{ID: first}
+		require.NoError(s.t, client.tagVersion(testKey, first, "keep=yes"))
+		found, err := client.dispatcher.FindVersion(ctx, mainBucket, testKey, selector)
+		require.NoError(s.t, err)
+		_, err = client.dispatcher.SetVersionAttribute(ctx, mainBucket, testKey, selector, wire.SetVersionACL, "", nil)
+		require.NoError(s.t, err)
+		_, err = client.dispatcher.ChangeVersion(ctx, mainBucket, dispatch.CreateChangeRequest(wire.RemoveVersion, selector, found))
+		require.Equal(s.t, wire.CodePreconditionFailed, wire.GetCode(err), "%v", err)
+		s.requireVersions(second, first)
+	})
+}
+
 // recordRemoval records the acknowledged delete of id by a call that began at start.
 func (c versionClient) recordRemoval(key string, id object.Version, start time.Time) {
 	c.recordWrite(history.VersionRemove, key, history.SeenVersion{ID: id}, start, nil)
