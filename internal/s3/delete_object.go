@@ -49,6 +49,7 @@ func (r *request) deleteKey(key string, selector wire.VersionSelector, condition
 			return r.checkDelete(key, probed, version, modifiedAt)
 		}
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, &object.Entry{Key: key, IsTombstone: true}, nil, options)
+		r.recordOwnWrite(key, &result)
 		return err
 	})
 	return result, err

@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/s3/clockskew"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
@@ -126,6 +127,8 @@ type Options struct {
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
 	ClientTimeout time.Duration
 
+	SourceReader clockskew.SourceReader // nil takes the clocks of all nodes to equal Clock.
+
 	Clock    clock.Clock
 	Logger   *slog.Logger
 	AuditLog *audit.Log // May be nil.
@@ -146,6 +149,8 @@ type Server struct {
 	lifecycleCache lifecycleCache
 	corsCache      corsCache
 	listings       *listingLimit
+	clientClocks   clockskew.Clients
+	sourceClocks   *clockskew.Sources
 	// documentMemory is held by requests that work on a large XML body.
 	documentMemory   *semaphore.Weighted
 	connectionLimit  atomic.Int64
@@ -169,6 +174,7 @@ func NewServer(options Options) *Server {
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}
+	s.sourceClocks = &clockskew.Sources{Clock: options.Clock, Reader: options.SourceReader}
 	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
 	s.connectionMemory.LimitBytes = int64(max(options.MaxConnections, DefaultMaxConnections)) * httpconn.BaseConnectionBytes
 	s.connectionMemory.Budget = options.MemoryBudget

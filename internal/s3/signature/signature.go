@@ -37,6 +37,7 @@ type Claim struct {
 	signedHeaders string
 	policy        string
 	key           *signingKey // Set by Verify.
+	signedAt      time.Time   // Only for a signature in the headers.
 }
 
 // ParseClaim extracts the claim of request and checks that it is valid at now.
