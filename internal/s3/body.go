@@ -25,6 +25,8 @@ type clientReader struct {
 	size         int64 // Content-Length, or -1.
 	readCount    int64
 	isPrefetched bool
+	stalledAt    time.Time // See getStallTime.
+	stallOffset  int64     // The readCount at the last stall.
 }
 
 // openClientReader releases the request's admission unless the body has already arrived.
@@ -43,7 +45,9 @@ func (c *clientReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF
 	}
 	if !c.isPrefetched {
-		_ = c.http.SetReadDeadline(time.Now().Add(c.timeout)) // On a closed connection, the read fails too.
+		startedAt := time.Now()
+		defer c.recordStall(startedAt)
+		_ = c.http.SetReadDeadline(startedAt.Add(c.timeout)) // On a closed connection, the read fails too.
 	}
 	count, err := c.stream.Read(buffer)
 	c.readCount += int64(count)

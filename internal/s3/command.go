@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/requester"
+	"github.com/reelhouse/reelstore/internal/s3/clockskew"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
 )
 
-// minClientTimeout is the time after a request's arrival for which its client is taken to wait even if a proxy hides a close.
-const minClientTimeout = 900 * time.Millisecond
+// minClientTimeout is the time after a request was sent for which its client is taken to wait even if a proxy hides a close.
+const minClientTimeout = clockskew.MinClientTimeout
 
 // beginCommand returns the context for a change of the bucket itself, which is made only while the client waits. A proxy may
 // keep its connection open after the client has given up and made a later change. So after minClientTimeout, the change
@@ -18,12 +19,15 @@ func (r *request) beginCommand() context.Context {
 	r.releaseAdmission()
 	connection, directory, bucket := r.connection, r.server.options.Directory, r.bucket
 	knownVersion := directory.GetConfigByName(bucket).GetVersion()
-	deadline := time.Now().Add(minClientTimeout - connection.GetTimeSinceInput())
-	isKnownInTime := time.Now().Before(deadline)
+	deadline := r.getSendTime().Add(minClientTimeout)
+	isKnownInTime := time.Now().Before(deadline) && !r.Query.Has("notification") // No config version shows a change of those rules.
+	if knownVersion == 0 && r.config == nil {                                    // The creation of an unused name undoes nothing, so a slow clock need not fail it.
+		isKnownInTime = time.Since(r.getInputTime()) < minClientTimeout
+	}
 	return requester.WithWaitCheck(r.ctx, func(context.Context) error {
 		current := directory.GetConfigByName(bucket) // The copy of the directory has at least the config that the change will replace.
 		if time.Now().After(deadline) && (!isKnownInTime || current.GetVersion() != knownVersion) {
-			return s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
+			return s3error.New(s3error.ServiceUnavailable, "the request was sent more than %v ago, or its client's clock is slow, and it might undo a later change of bucket %q; send it again", minClientTimeout, bucket)
 		}
 		if current != nil {
 			if err := r.confirmReplacement(current.GetBucketID(), current.Version); err != nil {

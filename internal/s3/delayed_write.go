@@ -21,7 +21,7 @@ const (
 
 var errContendedRequest = s3error.New(s3error.ServiceUnavailable, "other requests have overtaken this one four times, and it might undo them; send it again")
 
-var errDelayedRequest = s3error.New(s3error.ServiceUnavailable, "the request has waited for more than %v, and might undo a later one; send it again", minClientTimeout)
+var errDelayedRequest = s3error.New(s3error.ServiceUnavailable, "the request was sent more than %v ago, or its client's clock is slow, and it might undo a later one; send it again", minClientTimeout)
 
 // recordInputDelay sets delayedSince if the request has waited in the kernel for minClientTimeout, as it does in a paused node.
 func (r *request) recordInputDelay() {
@@ -30,11 +30,10 @@ func (r *request) recordInputDelay() {
 	}
 }
 
-// getDelayedArrival returns the time of the connection's last input if that is minClientTimeout ago or more, and otherwise zero.
+// getDelayedArrival returns the result of getSendTime if that is minClientTimeout ago or more, and otherwise zero.
 func (r *request) getDelayedArrival() time.Time {
-	now := r.server.options.Clock() // A pause after this line makes the result earlier, which is safe.
-	if delay := r.connection.GetTimeSinceInput(); delay >= minClientTimeout {
-		return now.Add(-delay)
+	if sentBy := r.getSendTime(); time.Since(sentBy) >= minClientTimeout {
+		return sentBy
 	}
 	return time.Time{}
 }
@@ -42,7 +41,11 @@ func (r *request) getDelayedArrival() time.Time {
 // checkOverwrite runs between the token and the storing of a write that replaces one of modifiedAt. The client may have
 // made that write after it gave up this request, and the network or a proxy may hide its close. It is safe for concurrent use.
 func (r *request) checkOverwrite(version object.Version, modifiedAt time.Time) error {
-	if err := r.checkWithoutProbe(version, modifiedAt); err != nil {
+	return r.checkKeyOverwrite(r.key, version, modifiedAt)
+}
+
+func (r *request) checkKeyOverwrite(key string, version object.Version, modifiedAt time.Time) error {
+	if err := cmp.Or(r.checkKeyDelay(key, version, modifiedAt), r.confirmReplacement(version)); err != nil {
 		return err
 	}
 	if err := r.probeClient(); err != nil || r.probedVersion == nil {
@@ -67,13 +70,22 @@ func (r *request) checkWithoutProbe(version object.Version, modifiedAt time.Time
 	return cmp.Or(r.checkDelay(version, modifiedAt), r.confirmReplacement(version))
 }
 
-// checkDelay refuses a request that has waited for minClientTimeout, if the write of modifiedAt followed its arrival.
-func (r *request) checkDelay(_ object.Version, modifiedAt time.Time) error {
-	arrivedAt := r.delayedSince
-	if arrivedAt.IsZero() {
-		arrivedAt = r.getDelayedArrival()
+// checkDelay is checkKeyDelay for the request's key.
+func (r *request) checkDelay(version object.Version, modifiedAt time.Time) error {
+	return r.checkKeyDelay(r.key, version, modifiedAt)
+}
+
+// checkKeyDelay refuses a request that was sent minClientTimeout ago or more, if the write of key with version and modifiedAt may
+// have followed that.
+func (r *request) checkKeyDelay(key string, version object.Version, modifiedAt time.Time) error {
+	sentBy := r.getDelayedArrival()
+	if sentBy.IsZero() {
+		return nil
 	}
-	if !arrivedAt.IsZero() && !modifiedAt.Before(arrivedAt) {
+	writeID := r.computeWriteID(key, version, modifiedAt)
+	if r.signing != nil && r.server.clientClocks.FollowsOwnWrite(r.signing.Request, writeID) {
+		return nil
+	} else if r.server.sourceClocks.MayFollow(r.ctx, r.config, key, writeID, modifiedAt, sentBy) {
 		return errDelayedRequest
 	}
 	return nil
@@ -86,18 +98,21 @@ func mightUndoLaterRequest(err error) bool {
 
 // checkDelete is checkOverwrite for a delete of key, which undoes nothing if it replaces another delete.
 func (r *request) checkDelete(key string, probed probedToken, version object.Version, modifiedAt time.Time) error {
-	check := r.checkOverwrite
+	check := r.checkKeyOverwrite
 	if probed.Token != nil && probed.ReadVersion == version {
 		if probed.isTimely {
 			return nil
 		}
-		check = r.checkDelay
+		check = r.checkKeyDelay
 	} else if probed.hasNextRound {
 		return errDeferredDelete
 	}
-	err := check(version, modifiedAt)
+	err := check(key, version, modifiedAt)
 	if mightUndoLaterRequest(err) {
 		if _, err := r.server.options.Dispatcher.Get(r.ctx, r.bucket, key, dispatch.GetOptions{IsHeadOnly: true}); wire.GetCode(err) == wire.CodeNotFound {
+			if r.signing != nil {
+				r.signing.hasReplacedLaterDelete.Store(true)
+			}
 			return nil
 		}
 	}

@@ -38,6 +38,9 @@ type request struct {
 	id  [16]byte
 	// delayedSince is the arrival of a request that has waited in the kernel for minClientTimeout, and otherwise zero.
 	delayedSince time.Time
+	// sentBy is what the signed date shows, or zero. Both times are on the monotonic clock.
+	sentBy  time.Time
+	signing *signing // nil unless the signed date may show a delay.
 
 	replacedDigest string    // The value of replacesParameter.
 	bodyUntilClose io.Reader // Not nil for a response of unknown length to an HTTP/1.0 client, which knows no chunked encoding.
@@ -84,6 +87,7 @@ func (s *Server) serveRequest(httpCtx *fasthttp.RequestCtx) {
 		if err := r.prepareOperation(!httpCtx.Request.MayContinue()); err != nil {
 			return err
 		}
+		r.recordSendTime(startedAt)
 		r.connection.AllowProbes(r.mayProbeClient())
 		if r.operation.isListing {
 			return r.serveListing()

@@ -122,6 +122,7 @@ func (r *request) writeEntry(entry *object.Entry, inline []byte, condition write
 		}
 		options.BlobSourceKey = blobSourceKey
 		result, err = r.server.options.Dispatcher.Write(r.ctx, r.bucket, entry, inline, options)
+		r.recordOwnWrite(entry.Key, &result)
 		return err
 	})
 	return result, err

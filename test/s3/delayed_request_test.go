@@ -45,7 +45,6 @@ func abandonInTransit(t *testing.T, send func(context.Context, *s3.Client) error
 	}
 }
 
-// The gateway sees the bytes of a client that waits, so an unconditional request takes effect. The fault model does not cover that.
 func TestConditionalWriteDelayedInProxyDoesNotUndoLaterOne(t *testing.T) {
 	bucket, key := createBucket(t), "key"
 	first, err := newSDKClient().PutObject(t.Context(), &s3.PutObjectInput{Bucket: &bucket, Key: &key, Body: strings.NewReader("first")})

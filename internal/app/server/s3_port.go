@@ -16,6 +16,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		Dispatcher: s.node.Dispatcher, Directory: s.node.Directory, Admin: s.node.Admin, Admission: s.node.Admission, Notifications: s.node.Webhooks,
 		TLS: tlsConfig, Domains: s.config.S3Domains, IsBehindProxy: s.config.IsBehindProxy, MaxConnections: s.config.MaxS3Connections,
 		GetConnectionLimit: s.descriptors.getS3Limit, MemoryBudget: &s.memory,
+		SourceReader: sourceReader{s.node.Directory, s.node.Expiry.Coordinator},
 		// The system's temporary directory may be in memory.
 		SpillDirectory: s.config.DataDirectory,
 		GetSpillSpace:  func() int64 { return s.node.Store.GetSpareBytes(storage.ClassBody) },

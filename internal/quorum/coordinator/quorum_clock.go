@@ -21,7 +21,10 @@ const (
 )
 
 // ClockBounds enclose the real time, unless two of the sources' clocks are wrong.
-type ClockBounds struct{ Earliest, Latest time.Time }
+type ClockBounds struct {
+	Earliest, Latest time.Time
+	Slowest          time.Time // The lowest reading, which may be wrong.
+}
 
 type clockSample struct {
 	latest    int64
@@ -56,7 +59,8 @@ func (c *Coordinator) ReadClocks(ctx context.Context, config *routing.Config) (C
 		times = append(times, replies.Messages[index].Time)
 	}
 	slices.Sort(times)
-	return ClockBounds{Earliest: time.Unix(0, times[max(len(times)-2, 0)]), Latest: time.Unix(0, times[min(len(times)-1, 1)])}, nil
+	return ClockBounds{Earliest: time.Unix(0, times[max(len(times)-2, 0)]), Latest: time.Unix(0, times[min(len(times)-1, 1)]),
+		Slowest: time.Unix(0, times[0])}, nil
 }
 
 func (c *Coordinator) findClockSample(config *routing.Config) (sample clockSample, isFound bool) {

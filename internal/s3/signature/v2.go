@@ -60,6 +60,7 @@ func parseV2Header(parameters string, headers message.Fields, now time.Time) (Cl
 	if err != nil {
 		return Claim{}, err
 	}
+	claim.signedAt = signedAt
 	return claim, checkClockSkew(signedAt, now)
 }
 

@@ -64,6 +64,7 @@ func parseV4Header(parameters string, headers message.Fields, now time.Time) (Cl
 	if !headers.Has(PayloadHashHeader) {
 		return Claim{}, s3error.New(s3error.InvalidRequest, "missing required header %s", PayloadHashHeader)
 	}
+	claim.signedAt = signedAt
 	return claim, checkClockSkew(signedAt, now)
 }
 
