@@ -1,6 +1,7 @@
 # A retransmitted S3 write undoes a later one
 
 Found by an independent model-run test of the S3 gateway. Fixed, except behind a proxy that delays the request, and for some requests of browsers.
+The signed date [has since closed](../designs/late-requests.md) most of what this entry says cannot be fixed.
 
 **How it showed.** A link dropped all packets for 4.5 s, and the client's read timeout was 3 s. The client closed its socket, repeated a
 DELETE on a new connection, and put the key again. Its kernel then retransmitted the first DELETE, which the gateway executed.
