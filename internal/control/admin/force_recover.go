@@ -197,7 +197,7 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 		statement.Warning += fmt.Sprintf(" The copies on %v predate a forced recovery, and are not used.", outdatedNodeIDs)
 	}
 	if diagnosis := view.DiagnoseBucket(config, snapshot.Now, snapshot.DeadTimeout); diagnosis.Command != "" && !strings.Contains(diagnosis.Command, "force-recover") {
-		statement.Warning += fmt.Sprintf(" `%s` would recover it without loss instead (%s).", diagnosis.Command, diagnosis.Reason)
+		statement.Warning += fmt.Sprintf(" `%s` may recover it without loss instead; `reelstore cluster status` states the condition.", diagnosis.Command)
 	}
 	if lag := view.DescribeLag(config, config.FindIndex(survivorID)); lag != "" {
 		statement.Warning += fmt.Sprintf(" The copy on %s %s.", survivorID, lag)
