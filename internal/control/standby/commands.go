@@ -98,10 +98,14 @@ func (s *Service) callOrigin(ctx context.Context, known *record, step adminapi.H
 // updateRecord applies update to the record of root, unless the bucket has reached a final state.
 func (s *Service) updateRecord(ctx context.Context, root *routing.Config, update func(*record) error) error {
 	return s.records.Update(ctx, root.PartitionID.String(), func(known *record) (*record, error) {
-		if known == nil {
-			return nil, checkFormerStandby(root)
+		if known != nil {
+			return known, update(known)
 		}
-		return known, update(known)
+		current, err := s.options.Reconfigurer.FetchConfig(ctx, root.PartitionID) // A promotion may have ended since root was read.
+		if err != nil {
+			return nil, err
+		}
+		return nil, checkFormerStandby(current)
 	})
 }
 
