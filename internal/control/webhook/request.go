@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
+	"github.com/reelhouse/reelstore/internal/transport/outbound"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -105,9 +106,9 @@ func encodeBodies(records []eventRecord) iter.Seq2[[]byte, int] {
 
 // newHTTPClient returns a client that follows no redirect, so that only an administrator chooses where requests go.
 func newHTTPClient() *http.Client {
-	return &http.Client{Timeout: requestTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConnectionsPerHost, MaxIdleConnsPerHost: maxConnectionsPerHost,
-			IdleConnTimeout: time.Minute, TLSHandshakeTimeout: requestTimeout, MaxResponseHeaderBytes: maxResponseBytes, DisableCompression: true}}
+	transport := outbound.NewTransport(requestTimeout)
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxConnectionsPerHost, maxConnectionsPerHost, maxResponseBytes
+	return &http.Client{Timeout: requestTimeout, Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // computeSignature implements the symmetric scheme of Standard Webhooks.
