@@ -23,7 +23,7 @@ func newBucketImportCommand() *cobra.Command {
 			case isStarted:
 				current, err = startImport(cmd, admin, name, source)
 			case source != adminapi.ImportSource{}:
-				return errors.New("--source-bucket and --region need --from")
+				return errors.New("--source-bucket, --region, --size-only and --skip-tags need --from")
 			case shouldStop:
 				current, err = admin.StopImport(cmd.Context(), name)
 			default:
@@ -45,6 +45,8 @@ func newBucketImportCommand() *cobra.Command {
 	cmd.Flags().StringVar(&source.Endpoint, "from", "", "`URL` of the S3 store; without it the command follows the running import")
 	cmd.Flags().StringVar(&source.Bucket, "source-bucket", "", "`NAME` of the bucket in that store (default: the same)")
 	cmd.Flags().StringVar(&source.Region, "region", "", "`REGION` in the signatures (default: the bucket's location)")
+	cmd.Flags().BoolVar(&source.IsSizeOnly, "size-only", false, "check objects by size only, for a store whose ETags look like MD5s but are none")
+	cmd.Flags().BoolVar(&source.ShouldSkipTags, "skip-tags", false, "import the objects without their tags, for a credential that may not read them")
 	cmd.Flags().BoolVar(&shouldNotWait, "no-wait", false, "return at once; the import continues in the cluster")
 	cmd.Flags().BoolVar(&shouldStop, "stop", false, "end the import without the objects that have not arrived")
 	cmd.MarkFlagsMutuallyExclusive("from", "stop")

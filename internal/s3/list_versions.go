@@ -1,6 +1,8 @@
 package s3
 
 import (
+	"strings"
+
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -12,7 +14,7 @@ func (r *request) listObjectVersions() error {
 		return err
 	}
 	query.IncludeVersions = true
-	if query.AfterVersion, err = r.resolveVersionMarker(query.StartAfter, r.Query.Get("version-id-marker")); err != nil {
+	if query.AfterVersion, err = r.resolveVersionMarker(query.Prefix, query.StartAfter, r.Query.Get("version-id-marker")); err != nil {
 		return err
 	}
 	document, items, nextMarker, err := r.listPage("ListVersionsResult", query)
@@ -43,10 +45,18 @@ func (r *request) listObjectVersions() error {
 }
 
 // resolveVersionMarker returns the AfterVersion of a listing. If the null version has gone, the key is listed again.
-func (r *request) resolveVersionMarker(key, marker string) (object.Version, error) {
+func (r *request) resolveVersionMarker(prefix, key, marker string) (object.Version, error) {
 	selector, err := parseVersionID(key, marker)
 	if !selector.IsNull || key == "" {
 		return selector.ID, err
+	}
+	// The read may fetch key for an import (R24), so it needs the rights on key. The caller has only those on prefix.
+	if !strings.HasPrefix(key, prefix) {
+		return object.Version{}, nil
+	} else if r.isVersioned(r.bucket) {
+		if err := r.checkVersionRight(r.bucket, prefix); err != nil {
+			return object.Version{}, err
+		}
 	}
 	found, err := r.server.options.Dispatcher.GetVersion(r.ctx, r.bucket, key, selector, dispatch.GetOptions{IsHeadOnly: true})
 	if wire.GetCode(err) == wire.CodeNotFound {

@@ -12,7 +12,7 @@ const (
 	OperationStopImport  = "bucket.stop-import"
 )
 
-// ImportSource names a bucket of an S3 store, and a credential that may list and read it.
+// ImportSource names a bucket of an S3 store, and a credential that may list it, and read its objects and their tags.
 type ImportSource struct {
 	Endpoint     string `json:"endpoint"` // A URL without a path.
 	Bucket       string `json:"bucket"`
@@ -20,6 +20,10 @@ type ImportSource struct {
 	AccessKey    string `json:"access_key"`
 	SecretKey    string `json:"secret_key"`
 	SessionToken string `json:"session_token,omitempty"`
+	// IsSizeOnly declares that the store's ETags are no MD5, whatever their form, so that objects are checked by size only.
+	IsSizeOnly bool `json:"size_only,omitempty"`
+	// ShouldSkipTags imports the objects without their tags.
+	ShouldSkipTags bool `json:"skip_tags,omitempty"`
 }
 
 // ImportRequest starts an import into the bucket Name, which it creates if there is none. It replaces a running import.

@@ -35,6 +35,9 @@ type ListOptions struct {
 	Partition *routing.Config
 }
 
+// NewProbeListOptions selects a listing that asks a quorum, but whose range has no key. So it does not wait for an import (R24).
+func NewProbeListOptions() ListOptions { return ListOptions{Prefix: "-", StartAfter: ".", Limit: 1} }
+
 // List returns one page of the live keys of bucket, from as many partitions as it takes to fill it (R16).
 func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
 	limit := min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)

@@ -220,7 +220,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
 		Dispatcher: dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
 	imports.Register(mux)
-	quorums.FetchUnwrittenKey = imports.FetchUnwrittenKey
+	quorums.FetchUnwrittenKey, quorums.FetchUnwrittenPrefix = imports.FetchUnwrittenKey, imports.FetchUnwrittenPrefix
 	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Imports: imports, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
 		Directory: n.Directory, Reconfigurer: n.Reconfigurer, Replicas: n.Replicas,
 		Store: n.Store, Transport: n.loopback, Dispatcher: n.Dispatcher, Clock: options.Clock, Logger: options.Logger,

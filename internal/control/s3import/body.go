@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 )
 
 // maxReopenCount bounds the requests for one body that fail in a row without a byte.
@@ -18,10 +17,8 @@ type bodyReader struct {
 	source    Source
 	described *SourceObject
 
-	offset    int64
-	body      io.ReadCloser // nil between two requests.
-	cancel    context.CancelFunc
-	idleTimer *time.Timer
+	offset int64
+	body   io.ReadCloser // nil between two requests.
 }
 
 func (r *bodyReader) Read(buffer []byte) (count int, err error) {
@@ -32,6 +29,10 @@ func (r *bodyReader) Read(buffer []byte) (count int, err error) {
 	for range maxReopenCount {
 		if count, err = r.readOnce(buffer); err != nil {
 			r.closeBody()
+		}
+		if r.offset+int64(count) == r.described.Size && r.hasExcessByte() {
+			r.closeBody()
+			return 0, fmt.Errorf("the source has sent more than the object's %d bytes", r.described.Size)
 		}
 		if r.offset += int64(count); count > 0 || err == nil {
 			return count, nil
@@ -45,25 +46,28 @@ func (r *bodyReader) Read(buffer []byte) (count int, err error) {
 
 func (r *bodyReader) readOnce(buffer []byte) (count int, err error) {
 	if r.body == nil {
-		var ctx context.Context
-		ctx, r.cancel = context.WithCancel(r.ctx)
-		r.idleTimer = time.AfterFunc(sourceTimeout, r.cancel)
-		if r.body, err = r.source.OpenObject(ctx, r.described, r.offset); err != nil {
+		body, err := r.source.OpenObject(r.ctx, r.described, r.offset)
+		if err != nil {
 			return 0, err
 		}
+		r.body = body
 	}
-	r.idleTimer.Reset(sourceTimeout)
-	defer r.idleTimer.Stop()
 	return r.body.Read(buffer)
+}
+
+// hasExcessByte reports whether the current response has another byte. It consumes that byte.
+func (r *bodyReader) hasExcessByte() bool {
+	if r.body == nil {
+		return false
+	}
+	_, err := io.ReadFull(r.body, make([]byte, 1))
+	return err == nil
 }
 
 // closeBody ends the current request, if there is one.
 func (r *bodyReader) closeBody() {
 	if r.body != nil {
 		_ = r.body.Close() // Every byte that counts has been read.
-	}
-	if r.body = nil; r.cancel != nil {
-		r.idleTimer.Stop()
-		r.cancel()
+		r.body = nil
 	}
 }

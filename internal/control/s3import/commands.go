@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -16,18 +17,22 @@ import (
 // checkTimeout is below the timeout of the command.
 const checkTimeout = 8 * time.Second
 
-// CheckSource returns an error unless this node can list source.
+// CheckSource returns an error unless this node can list source, and every node supports its options.
 func (s *Service) CheckSource(ctx context.Context, source *adminapi.ImportSource) error {
+	if source.IsSizeOnly || source.ShouldSkipTags { // A node of an earlier release would ignore them.
+		if current, err := s.options.Directory.ReadClusterVersion(ctx); err != nil {
+			return err
+		} else if current < version.Cluster5 {
+			return wire.NewError(wire.CodePreconditionFailed, "--size-only and --skip-tags need cluster version %d, and the cluster has %d; finalize the upgrade first", version.Cluster5, current)
+		}
+	}
 	connected, err := s.options.Connect(source)
 	if err != nil {
 		return wire.WrapInvalid(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	for _, err = range connected.ListObjects(ctx, "") {
-		break
-	}
-	if err != nil {
+	if _, err := connected.ListPage(ctx, ListQuery{}); err != nil {
 		return wire.NewError(wire.CodePreconditionFailed, "node %s cannot list bucket %q of the source: %v", s.options.Caller.NodeID, source.Bucket, err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -50,23 +51,34 @@ type copier struct {
 	bufferedBytes *semaphore.Weighted
 }
 
-// copyObject writes the source's object as the first write of key, unless that has had one (R24). An error of the cluster is a
-// *wire.Status. Any other is one of the source or of the object.
-func (c *copier) copyObject(ctx context.Context, key string) (copyOutcome, error) {
-	if err := object.ValidateKey(key); err != nil {
-		return outcomeSkipped, err
-	}
-	dispatcher, bucket := c.service.options.Dispatcher, c.service.options.Directory.GetConfig(c.bucketID).Name
-	ctx = requester.WithAuthorizer(ctx, func(config *routing.Config) error {
+// bindBucket returns the bucket's name, and a context whose requests reach no later bucket with that name.
+func (c *copier) bindBucket(ctx context.Context) (_ context.Context, bucket string) {
+	bucket = c.service.options.Directory.GetConfig(c.bucketID).Name
+	return requester.WithAuthorizer(ctx, func(config *routing.Config) error {
 		if config.GetBucketID() != c.bucketID {
 			return wire.NewError(wire.CodeUnavailable, "another bucket has the name %s", bucket)
 		}
 		return nil
-	})
-	if held, err := dispatcher.Export(ctx, bucket, wire.ExportRequest{BucketID: c.bucketID, Key: key, IsHeadOnly: true}); err != nil || !held.Entry.Version.IsZero() {
+	}), bucket
+}
+
+// isKeyWritten reports whether key has had a put or a delete. It fetches nothing.
+func (c *copier) isKeyWritten(ctx context.Context, key string) (bool, error) {
+	ctx, bucket := c.bindBucket(ctx)
+	held, err := c.service.options.Dispatcher.Export(ctx, bucket, wire.ExportRequest{BucketID: c.bucketID, Key: key, IsHeadOnly: true})
+	return err == nil && !held.Entry.Version.IsZero(), err
+}
+
+// copyObject writes the listed object as the first write of its key, unless that has had one (R24). An error of the cluster is a
+// *wire.Status. Any other is one of the source or of the object.
+func (c *copier) copyObject(ctx context.Context, listed SourceObject) (copyOutcome, error) {
+	if err := object.ValidateKey(listed.Key); err != nil {
+		return outcomeSkipped, err
+	} else if isWritten, err := c.isKeyWritten(ctx, listed.Key); err != nil || isWritten {
 		return outcomeSkipped, err
 	}
-	described, err := c.source.DescribeObject(ctx, key)
+	ctx, bucket := c.bindBucket(ctx)
+	described, err := c.source.DescribeObject(ctx, listed)
 	if err != nil {
 		return outcomeSkipped, err
 	} else if described.Size < 0 || described.Size > object.MaxObjectSize {
@@ -90,19 +102,31 @@ func (c *copier) copyObject(ctx context.Context, key string) (copyOutcome, error
 	outcome := outcomeSizeOnly
 	if expectedMD5 != nil {
 		if outcome = outcomeVerified; entry.MD5 != *expectedMD5 {
-			return outcomeSkipped, fmt.Errorf("the body has ETag %s, expected %s", entry.GetETag(), described.ETag)
+			return outcomeSkipped, fmt.Errorf("the body has ETag %s, expected %s; if the store's ETags are no MD5, repeat the import with --size-only",
+				entry.GetETag(), described.ETag)
 		}
 	}
-	entry.Key, entry.Attributes = key, described.Attributes
+	entry.Key, entry.Attributes = listed.Key, described.Attributes
 	if err := entry.ValidateSizes(inline); err != nil {
 		return outcomeSkipped, err
 	}
-	_, err = dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfVersion},
-		ImportID: c.importID, ImportedModifiedAt: max(described.ModifiedAt.Unix(), 1) * int64(time.Second)})
+	_, err = c.service.options.Dispatcher.Write(ctx, bucket, &entry, inline, dispatch.WriteOptions{Condition: wire.Condition{Kind: wire.IfVersion},
+		ImportID: c.importID, ImportedModifiedAt: convertModifiedAt(described.ModifiedAt)})
 	if wire.GetCode(err) == wire.CodePreconditionFailed {
 		return outcomeSkipped, nil
 	}
 	return outcome, err
+}
+
+// convertModifiedAt returns the ImportedModifiedAt of an object with modifiedAt. An unknown time becomes the latest one, which the
+// coordinator lowers to the time of the write. An early one would let a lifecycle rule expire the object at once.
+func convertModifiedAt(modifiedAt time.Time) int64 {
+	const maxSeconds = math.MaxInt64 / int64(time.Second)
+	seconds := modifiedAt.Unix()
+	if seconds <= 0 || seconds > maxSeconds {
+		seconds = maxSeconds
+	}
+	return seconds * int64(time.Second)
 }
 
 // describeChecksum returns the MD5 in the object's ETag, and the sizes of its parts if it has any. The MD5 is nil if the ETag
@@ -111,34 +135,50 @@ func (c *copier) describeChecksum(ctx context.Context, described *SourceObject) 
 	digits, suffix, isMultipart := strings.Cut(described.ETag, "-")
 	digest, digestErr := hex.DecodeString(digits)
 	partCount, _ := strconv.Atoi(suffix)
-	isVerifiable := digestErr == nil && len(digest) == md5.Size && !described.IsETagOpaque && (!isMultipart || partCount > 0 && partCount <= object.MaxExtentCount)
+	// MinIO gives an ETag of zeros to a file that it has not received as an upload.
+	isVerifiable := digestErr == nil && len(digest) == md5.Size && [md5.Size]byte(digest) != [md5.Size]byte{} && !described.IsETagOpaque &&
+		(!isMultipart || partCount > 0 && partCount <= object.MaxExtentCount)
 	if !isVerifiable {
 		return nil, nil, nil
 	} else if !isMultipart {
 		return (*[md5.Size]byte)(digest), nil, nil
 	}
-	partSizes = make([]int64, partCount)
-	requests, ctx := errgroup.WithContext(ctx)
+	partSizes, err := c.fetchPartSizes(ctx, described, partCount)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the size of a part: %w", err)
+	} else if partSizes == nil {
+		return nil, nil, nil
+	}
+	return (*[md5.Size]byte)(digest), partSizes, nil
+}
+
+// fetchPartSizes returns nil unless the store tells partCount positive sizes whose sum is the object's size.
+func (c *copier) fetchPartSizes(ctx context.Context, described *SourceObject, partCount int) ([]int64, error) {
+	partSizes := make([]int64, partCount-1, partCount)
+	requests, requestContext := errgroup.WithContext(ctx)
 	requests.SetLimit(partSizeConcurrency)
 	for index := range partSizes {
 		requests.Go(func() (err error) {
-			partSizes[index], err = c.source.GetPartSize(ctx, described, index+1)
+			partSizes[index], err = c.source.GetPartSize(requestContext, described, index+1)
 			return err
 		})
 	}
 	if err := requests.Wait(); err != nil {
-		return nil, nil, fmt.Errorf("read the size of a part: %w", err)
+		return nil, err
 	}
 	remainingBytes := described.Size
 	for _, size := range partSizes {
 		if remainingBytes -= size; size <= 0 {
-			return nil, nil, nil
+			return nil, nil
 		}
 	}
-	if remainingBytes != 0 { // A store that ignores the part's number gives the object's size.
-		return nil, nil, nil
+	// A store that ignores the part's number gives the object's size. SeaweedFS closes the connection if asked for an empty last part.
+	if remainingBytes <= 0 {
+		return nil, nil
+	} else if lastSize, err := c.source.GetPartSize(ctx, described, partCount); err != nil || lastSize != remainingBytes {
+		return nil, err
 	}
-	return (*[md5.Size]byte)(digest), partSizes, nil
+	return append(partSizes, remainingBytes), nil
 }
 
 // uploadBody returns an entry with the size and the MD5 of what it has read. Each of partSizes becomes one extent, as in a multipart

@@ -64,15 +64,26 @@ func (s *Service) serveFetch(ctx context.Context, _ *rpc.Call, request *fetchReq
 }
 
 func (s *Service) waitForFetch(ctx context.Context, request *fetchRequest) error {
+	isFinished, err := s.waitForTask(ctx, fmt.Sprintf("key %d/%s", request.ImportID, request.Key), func() error {
+		return s.runFetch(request, "key", func(ctx context.Context, c *copier) error { return c.fetchKey(ctx, request.Key) })
+	})
+	if !isFinished {
+		return newUnfinishedError(request.Key)
+	}
+	return err
+}
+
+// waitForTask starts task unless one with name is running, and waits for its result until ctx ends.
+func (s *Service) waitForTask(ctx context.Context, name string, task func() error) (isFinished bool, _ error) {
 	defer s.waiterCount.Add(-1)
 	if s.waiterCount.Add(1) > maxWaiterCount {
-		return errTooManyFetches
+		return true, errTooManyFetches
 	}
 	select {
-	case result := <-s.fetches.DoChan(fmt.Sprint(request.ImportID, "/", request.Key), func() (any, error) { return nil, s.fetchKey(request) }):
-		return result.Err
+	case result := <-s.fetches.DoChan(name, func() (any, error) { return nil, task() }):
+		return true, result.Err
 	case <-ctx.Done():
-		return newUnfinishedError(request.Key)
+		return false, nil
 	}
 }
 
@@ -96,8 +107,9 @@ func (s *Service) loadImport(ctx context.Context, request *fetchRequest) *record
 	return known
 }
 
-// fetchKey returns errors for clients, so these name neither the source nor its address.
-func (s *Service) fetchKey(request *fetchRequest) (err error) {
+// runFetch calls fetch for request, whose Key is of the given kind: "key" or "prefix". It returns errors for clients, so these name
+// neither the source nor its address.
+func (s *Service) runFetch(request *fetchRequest, kind string, fetch func(context.Context, *copier) error) error {
 	defer s.fetchCount.Add(-1)
 	if s.fetchCount.Add(1) > maxFetchCount {
 		return errTooManyFetches
@@ -109,13 +121,22 @@ func (s *Service) fetchKey(request *fetchRequest) (err error) {
 	}
 	c, err := s.newCopier(known, s.fetchBytes)
 	if err == nil {
-		_, err = c.copyObject(ctx, request.Key)
+		err = fetch(ctx, c)
 	}
-	if err == nil || errors.Is(err, ErrNotFound) {
+	if err == nil {
 		return nil
 	}
 	s.fetchWarnings.Do(func() {
-		s.options.Logger.Warn("a key could not be fetched for an import", "source", known.describeSource(), "key", request.Key, "error", err)
+		s.options.Logger.Warn("a "+kind+" could not be fetched for an import", "source", known.describeSource(), kind, request.Key, "error", err)
 	})
-	return wire.NewError(wire.CodeUnavailable, "key %q could not be imported; the log of node %s has the cause", request.Key, s.options.Caller.NodeID)
+	return wire.NewError(wire.CodeUnavailable, "%s %q could not be imported; the log of node %s has the cause", kind, request.Key, s.options.Caller.NodeID)
+}
+
+// fetchKey returns nil once key has been written, or a listing of the source lacks it.
+func (c *copier) fetchKey(ctx context.Context, key string) error {
+	listed, err := findObject(ctx, c.source, key)
+	if err == nil && listed != nil {
+		_, err = c.copyObject(ctx, *listed)
+	}
+	return err
 }

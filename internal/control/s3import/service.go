@@ -55,7 +55,8 @@ type Service struct {
 	scheduler *assignment.Scheduler[*worker]
 
 	workerBytes, fetchBytes *semaphore.Weighted
-	fetches                 singleflight.Group // By import and key.
+	fetches                 singleflight.Group // By import, and key or prefix.
+	prefixes                prefixCache
 	fetchCount, waiterCount atomic.Int32
 	fetchWarnings           rate.Sometimes
 

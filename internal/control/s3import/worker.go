@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
@@ -29,6 +31,8 @@ const (
 	maxPassCount = 3
 	// maxAttemptCount bounds the attempts of one pass at an object that fails in the source. Failures of this cluster do not count.
 	maxAttemptCount = 3
+	// maxPageAttemptCount bounds the requests with one continuation token, which may have expired. The listing then starts again.
+	maxPageAttemptCount = 10
 	// maxPendingCount bounds the objects that may finish before a large one.
 	maxPendingCount   = 4096
 	maxListedFailures = 10
@@ -45,7 +49,15 @@ type progress struct {
 	StartAfter string // The pass has handled every listed key up to this one.
 	// Epoch is the highest of the bucket's partitions when the pass began. A forced recovery raises it, and may lose copied objects.
 	Epoch uint64
+	// EarlierCount is the highest number of objects that a listing of an earlier pass had.
+	EarlierCount int64
+	// The digests are the sums of hashKey over the handled objects and over the separate listing. A worker of an earlier release
+	// drops them, together with HasDigests.
+	HandledDigest, TotalDigest uint64
+	HasDigests                 bool
 }
+
+func hashKey(listed SourceObject) uint64 { return xxh3.HashString(listed.Key) }
 
 // loadProgress loads tracker with the saved progress, or with the result of the same import if that has ended.
 func (s *Service) loadProgress(ctx context.Context, tracker *assignment.Tracker[progress], bucket string) error {
@@ -110,7 +122,8 @@ func (w *worker) Run(ctx context.Context) {
 	}
 	w.tracker.UpdateState(func(current *progress) {
 		if current.ImportID != w.record.ImportID {
-			*current = progress{ImportID: w.record.ImportID, Epoch: w.getEpoch(), Import: adminapi.Import{Source: w.record.describeSource(), State: adminapi.ImportRunning}}
+			*current = progress{ImportID: w.record.ImportID, Epoch: w.getEpoch(), HasDigests: true,
+				Import: adminapi.Import{Source: w.record.describeSource(), State: adminapi.ImportRunning}}
 		}
 	})
 	stopSaving := w.tracker.StartSaving(ctx, func() (bucket string, shouldSave bool) {
@@ -157,8 +170,11 @@ func (w *worker) endPass(current *progress) {
 	switch epoch := w.getEpoch(); {
 	case current.FailedCount > 0:
 		problem = fmt.Sprintf("%d of the source's objects could not be copied", current.FailedCount)
-	case current.HandledCount != current.TotalCount || current.HandledBytes != current.TotalBytes:
+	case current.HandledCount != current.TotalCount || current.HandledBytes != current.TotalBytes ||
+		current.HasDigests && current.HandledDigest != current.TotalDigest:
 		problem = fmt.Sprintf("two listings of the source differ, with %d and %d objects; stop its writers", current.HandledCount, current.TotalCount)
+	case current.TotalCount < current.EarlierCount:
+		problem = fmt.Sprintf("the source lists %d objects, but has listed %d before; stop its writers", current.TotalCount, current.EarlierCount)
 	case current.Epoch != epoch:
 		problem = "the bucket has had a forced recovery during the last pass"
 	default:
@@ -169,8 +185,9 @@ func (w *worker) endPass(current *progress) {
 		current.State, current.Error = adminapi.ImportFailed, problem
 		return
 	}
-	*current = progress{ImportID: current.ImportID, PassCount: current.PassCount, Epoch: w.getEpoch(),
-		Import: adminapi.Import{Source: current.Source, State: current.State, CopiedCount: current.CopiedCount, SizeOnlyCount: current.SizeOnlyCount}}
+	*current = progress{ImportID: current.ImportID, PassCount: current.PassCount, Epoch: w.getEpoch(), HasDigests: true,
+		EarlierCount: max(current.EarlierCount, current.TotalCount, current.HandledCount),
+		Import:       adminapi.Import{Source: current.Source, State: current.State, CopiedCount: current.CopiedCount, SizeOnlyCount: current.SizeOnlyCount}}
 }
 
 // pendingObject is an object that is being copied. outcome and err are valid once done is closed.
@@ -195,12 +212,12 @@ func (w *worker) runPass(ctx context.Context, c *copier) error {
 	})
 	startAfter := w.tracker.GetState().StartAfter
 	_ = w.retryStep(ctx, func() error {
-		for listed, err := range c.source.ListObjects(ctx, startAfter) {
+		for listed, err := range w.listObjects(ctx, c.source, startAfter) {
 			if err == nil {
 				err = slots.Acquire(ctx, 1)
 			}
 			if err != nil {
-				return fmt.Errorf("list the source: %w", err)
+				return err
 			}
 			started := &pendingObject{listed: listed, done: make(chan struct{})}
 			go func() {
@@ -218,21 +235,57 @@ func (w *worker) runPass(ctx context.Context, c *copier) error {
 	return ctx.Err()
 }
 
-// countObjects sets the totals from one uninterrupted listing. They reveal a resumed listing that has skipped keys.
+// listObjects yields the objects after startAfter, and ends after an error. It repeats the request of a page that has failed.
+func (w *worker) listObjects(ctx context.Context, source Source, startAfter string) iter.Seq2[SourceObject, error] {
+	return func(yield func(SourceObject, error) bool) {
+		for query := (ListQuery{StartAfter: startAfter}); ; {
+			page, err := w.listPageWithRetries(ctx, source, query)
+			if err != nil {
+				yield(SourceObject{}, err)
+				return
+			}
+			for _, listed := range page.Objects {
+				if !yield(listed, nil) {
+					return
+				}
+			}
+			if query.Token = page.NextToken; query.Token == "" {
+				return
+			}
+		}
+	}
+}
+
+func (w *worker) listPageWithRetries(ctx context.Context, source Source, query ListQuery) (page *ListPage, err error) {
+	attemptCount := 0
+	_ = w.retryStep(ctx, func() error { // It fails only after an attempt that has set err.
+		if page, err = source.ListPage(ctx, query); err != nil {
+			err = fmt.Errorf("list the source: %w", err)
+		}
+		if attemptCount++; attemptCount == maxPageAttemptCount {
+			return nil
+		}
+		return err
+	})
+	return page, err
+}
+
+// countObjects sets the totals from one chain of continuation tokens. They reveal a resumed listing that has skipped keys.
 func (w *worker) countObjects(ctx context.Context, source Source) error {
 	if w.tracker.GetState().IsTotalKnown {
 		return nil
 	}
 	var count, byteCount int64
-	for listed, err := range source.ListObjects(ctx, "") {
+	var digest uint64
+	for listed, err := range w.listObjects(ctx, source, "") {
 		if err != nil {
-			return fmt.Errorf("list the source: %w", err)
+			return err
 		}
-		count, byteCount = count+1, byteCount+listed.Size
+		count, byteCount, digest = count+1, byteCount+listed.Size, digest+hashKey(listed)
 		w.tracker.UpdateState(func(current *progress) { current.TotalCount, current.TotalBytes = count, byteCount })
 	}
 	w.tracker.UpdateState(func(current *progress) {
-		current.TotalCount, current.TotalBytes, current.IsTotalKnown = count, byteCount, true
+		current.TotalCount, current.TotalBytes, current.TotalDigest, current.IsTotalKnown = count, byteCount, digest, true
 	})
 	return nil
 }
@@ -240,7 +293,7 @@ func (w *worker) countObjects(ctx context.Context, source Source) error {
 func (w *worker) copyWithRetries(ctx context.Context, c *copier, copied *pendingObject) {
 	attemptCount := 0
 	_ = w.retryStep(ctx, func() error {
-		if copied.outcome, copied.err = c.copyObject(ctx, copied.listed.Key); copied.err == nil {
+		if copied.outcome, copied.err = c.copyObject(ctx, copied.listed); copied.err == nil {
 			return nil
 		}
 		copied.err = fmt.Errorf("key %q: %w", copied.listed.Key, copied.err)
@@ -256,6 +309,7 @@ func (w *worker) copyWithRetries(ctx context.Context, c *copier, copied *pending
 func (p *pendingObject) addToProgress(current *progress) {
 	current.StartAfter, current.Error = p.listed.Key, ""
 	current.HandledCount, current.HandledBytes = current.HandledCount+1, current.HandledBytes+p.listed.Size
+	current.HandledDigest += hashKey(p.listed)
 	switch {
 	case p.err != nil:
 		if current.FailedCount++; len(current.Failures) < maxListedFailures {

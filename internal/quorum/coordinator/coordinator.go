@@ -35,6 +35,8 @@ type Coordinator struct {
 	GetKnownConfig func(routing.PartitionID) *routing.Config
 	// FetchUnwrittenKey returns nil once key has been written, or the source of the import of config is known to lack it (R24).
 	FetchUnwrittenKey func(ctx context.Context, config *routing.Config, key string) error
+	// FetchUnwrittenPrefix returns nil once every key with prefix in that source has been written (R24).
+	FetchUnwrittenPrefix func(ctx context.Context, config *routing.Config, prefix string) error
 
 	catchUps          singleflight.Group
 	completions       singleflight.Group // By instance.

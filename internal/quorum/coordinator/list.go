@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -24,15 +25,34 @@ const (
 	maxListBytes         = rpc.MaxFrameSize / 2
 )
 
-// List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4).
-func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (reply *wire.ListReply, err error) {
+// List returns one page of live keys and common prefixes that reflects every operation acknowledged before it (R4). It lacks the
+// objects that an import has yet to copy.
+func (c *Coordinator) List(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	return c.listAfterStep(ctx, config, request, func(*routing.Config) error { return nil })
+}
+
+// ListForClient is List, but fails during an import unless the objects with its prefix have arrived (R24).
+func (c *Coordinator) ListForClient(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
+	return c.listAfterStep(ctx, config, request, func(config *routing.Config) error { return c.importPrefix(ctx, config, request) })
+}
+
+// listAfterStep calls prepare before the listing under each config. It lists even if that fails, to learn whether the config is outdated.
+func (c *Coordinator) listAfterStep(ctx context.Context, config *routing.Config, request *wire.ListRequest, prepare func(*routing.Config) error) (reply *wire.ListReply, err error) {
 	err = runOperation(config, request.ComputeRoutingKey(config.Interval), func(config *routing.Config) (err error) {
-		if err = checkReadRole(config, request.Prefix); err == nil {
-			reply, err = c.listPage(ctx, config, request)
+		if err = checkReadRole(config, request.Prefix); err != nil {
+			return err
 		}
-		return err
+		prepareErr := prepare(config)
+		if prepareErr != nil && ctx.Err() != nil {
+			return prepareErr
+		}
+		reply, err = c.listPage(ctx, config, request)
+		return cmp.Or(err, prepareErr)
 	})
-	return reply, err
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }
 
 // ListAtVersion is List under exactly this config, which covers the request's routing key and may be sealed (R13).

@@ -25,6 +25,14 @@ func (c *Coordinator) importIfUnwritten(ctx context.Context, config *routing.Con
 	return c.FetchUnwrittenKey(ctx, config, key)
 }
 
+// importPrefix returns nil once the source of the bucket's import has no unwritten key that request could list (R24).
+func (c *Coordinator) importPrefix(ctx context.Context, config *routing.Config, request *wire.ListRequest) error {
+	if config.Settings.Site.ImportID == 0 || object.IsHiddenKey(request.Prefix) || request.GetPosition() >= request.Prefix+wire.AfterPrefix {
+		return nil
+	}
+	return c.FetchUnwrittenPrefix(ctx, config, request.Prefix)
+}
+
 // dependsOnBase reports whether the write of request would differ if its key had an object. That of the import itself has its own condition.
 func dependsOnBase(config *routing.Config, request *wire.TokenRequest) bool {
 	return request.ImportID == 0 && (request.Condition.Kind != wire.Unconditional || addsVersion(config, request))

@@ -158,7 +158,7 @@ func (f *Frontend) serveList(ctx context.Context, call *rpc.Call, request *wire.
 	}
 	return f.serveOrForward(ctx, call, request, func(config *routing.Config) (wire.Message, error) {
 		f.options.Meter.RecordRead(config, max(request.Prefix, request.StartAfter), 0)
-		return f.options.Coordinator.List(ctx, config, request)
+		return f.options.Coordinator.ListForClient(ctx, config, request)
 	})
 }
 

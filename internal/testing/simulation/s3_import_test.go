@@ -2,14 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -33,19 +34,24 @@ var importSeedCount = flag.Uint64("import-seeds", 6, "the number of seeds of Tes
 
 // simulatedStore is an s3import.Source whose objects do not change.
 type simulatedStore struct {
-	contents map[string]*content
-	// listLimit is the number of keys that a listing reaches. It waits at the next one.
+	contents   map[string]*content
+	modifiedAt time.Time
+	// listLimit is the number of keys that a listing without a prefix reaches. It waits at the next one.
 	listLimit                  atomic.Int64
 	latency                    atomic.Int64 // Of a request for a body, in nanoseconds.
 	isDown, isCorrupt, isFlaky atomic.Bool  // A flaky store ends each body after half of it.
 	sentBytes                  atomic.Int64
+	// changePage, if set before the import starts, may alter or fail each page of a listing.
+	changePage func(s3import.ListQuery, *s3import.ListPage) error
 }
+
+const simulatedPageSize = 4
 
 var errStoreDown = errors.New("the store is down")
 
 // newSimulatedStore records a put of each key in the history, since reads must return the source's objects.
 func (c *cluster) newSimulatedStore(size int, keys ...string) *simulatedStore {
-	store, writer := &simulatedStore{contents: map[string]*content{}}, c.newClient(dispatch.Options{}, false)
+	store, writer := &simulatedStore{contents: map[string]*content{}, modifiedAt: time.Unix(1, 0)}, c.newClient(dispatch.Options{}, false)
 	for index, key := range keys {
 		store.contents[key] = c.contents.createContent(key, size, index%3 == 2)
 		writer.endOperation(writer.beginWrite(write{bucket: mainBucket, key: key, content: store.contents[key]}), nil)
@@ -55,28 +61,40 @@ func (c *cluster) newSimulatedStore(size int, keys ...string) *simulatedStore {
 	return store
 }
 
-func (s *simulatedStore) ListObjects(ctx context.Context, startAfter string) iter.Seq2[s3import.SourceObject, error] {
-	return func(yield func(s3import.SourceObject, error) bool) {
-		for index, key := range slices.Sorted(maps.Keys(s.contents)) {
-			var err error
-			for int64(index) >= s.listLimit.Load() && err == nil {
-				err = clock.Sleep(ctx, 100*time.Millisecond)
-			}
-			if key > startAfter && (!yield(s3import.SourceObject{Key: key, Size: int64(len(s.contents[key].body))}, err) || err != nil) {
-				return
-			}
-		}
-	}
-}
-
-func (s *simulatedStore) DescribeObject(_ context.Context, key string) (*s3import.SourceObject, error) {
-	found := s.contents[key]
+// ListPage returns pages of up to simulatedPageSize keys. Their token is the last key.
+func (s *simulatedStore) ListPage(ctx context.Context, query s3import.ListQuery) (*s3import.ListPage, error) {
 	if s.isDown.Load() {
 		return nil, errStoreDown
-	} else if found == nil {
-		return nil, s3import.ErrNotFound
 	}
-	return &s3import.SourceObject{Key: key, Size: int64(len(found.body)), ETag: found.getETag(), ModifiedAt: time.Unix(1, 0)}, nil
+	page := new(s3import.ListPage)
+	for index, key := range slices.Sorted(maps.Keys(s.contents)) {
+		if key <= cmp.Or(query.Token, query.StartAfter) || !strings.HasPrefix(key, query.Prefix) {
+			continue
+		}
+		isBlocked := func() bool { return query.Prefix == "" && int64(index) >= s.listLimit.Load() }
+		if count := len(page.Objects); count == simulatedPageSize || count > 0 && isBlocked() {
+			page.NextToken = page.Objects[count-1].Key
+			break
+		}
+		for isBlocked() {
+			if err := clock.Sleep(ctx, 100*time.Millisecond); err != nil {
+				return nil, err
+			}
+		}
+		page.Objects = append(page.Objects, s3import.SourceObject{Key: key, Size: int64(len(s.contents[key].body))})
+	}
+	if s.changePage != nil {
+		return page, s.changePage(query, page)
+	}
+	return page, nil
+}
+
+func (s *simulatedStore) DescribeObject(_ context.Context, listed s3import.SourceObject) (*s3import.SourceObject, error) {
+	if s.isDown.Load() {
+		return nil, errStoreDown
+	}
+	listed.ETag, listed.ModifiedAt = s.contents[listed.Key].getETag(), s.modifiedAt
+	return &listed, nil
 }
 
 func (s *simulatedStore) GetPartSize(_ context.Context, described *s3import.SourceObject, partNumber int) (int64, error) {
@@ -258,6 +276,129 @@ func TestLateProgressKeepsResultOfImport(t *testing.T) {
 	})
 }
 
+// R24
+func TestListingDuringImportIsCompleteOrRefused(t *testing.T) {
+	runSplitScenario(t, func(s *scenario) {
+		s.completeSplit(splitPoint, "dij")
+		store := s.newSimulatedStore(100, lowerKey, "large/1", "large/2", "large/3", "large/4", "large/5", "small/1", "small/2", "small/3")
+		s.startImport(s.t)
+		lister := s.newClientVia(2 * time.Second)
+		requireListing := func(options dispatch.ListOptions, expected ...string) {
+			items, err := lister.listObjects(mainBucket, options)
+			require.NoError(s.t, err)
+			var keys []string
+			for _, item := range items {
+				keys = append(keys, item.Key)
+			}
+			require.Equal(s.t, expected, keys)
+		}
+		for _, options := range []dispatch.ListOptions{{}, {Delimiter: "/"}, {Prefix: "large/"}, {Prefix: "large/", IncludeVersions: true}} {
+			_, err := lister.dispatcher.List(s.t.Context(), mainBucket, options)
+			require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err), "%+v", options)
+		}
+		require.NoError(s.t, lister.writeObject(write{bucket: mainBucket, key: "small/2"}))
+		s.putKey("new/1", 100)
+		requireListing(dispatch.ListOptions{Prefix: "small/"}, "small/1", "small/3")
+		requireListing(dispatch.ListOptions{Prefix: "new/"}, "new/1")
+
+		store.isDown.Store(true)
+		requireListing(dispatch.ListOptions{Prefix: "small/"}, "small/1", "small/3")
+		require.NoError(s.t, lister.dispatcher.ProbeSources(s.t.Context(), mainBucket))
+		_, err := lister.listObjects(mainBucket, dispatch.ListOptions{Prefix: "other/"})
+		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
+		store.isDown.Store(false)
+
+		store.listLimit.Store(6)
+		s.waitForCheck(func() error {
+			_, err := lister.listObjects(mainBucket, dispatch.ListOptions{Prefix: "large/"})
+			return err
+		})
+		requireListing(dispatch.ListOptions{Prefix: "large/"}, "large/1", "large/2", "large/3", "large/4", "large/5")
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
+		requireListing(dispatch.ListOptions{Delimiter: "/"}, lowerKey, "large/", "new/", "small/")
+	})
+}
+
+func TestImportIsNotDoneAfterListingShrinks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, testKey)
+		store.isCorrupt.Store(true)
+		store.latency.Store(int64(time.Second))
+		store.changePage = func(query s3import.ListQuery, page *s3import.ListPage) error {
+			if query.Prefix == "" && store.sentBytes.Load() > 200 { // The first pass has begun to repeat its downloads.
+				*page = s3import.ListPage{}
+			}
+			return nil
+		}
+		s.startImport(s.t)
+		result := s.finishImport(s.t, store)
+		require.Equal(s.t, adminapi.ImportFailed, result.State)
+		require.Contains(s.t, result.Error, "has listed 2 before")
+		store.isCorrupt.Store(false)
+		store.latency.Store(0)
+	})
+}
+
+func TestImportComparesKeysOfItsListings(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, "b", "c")
+		store.listLimit.Store(3)
+		var listingCount atomic.Int32
+		store.changePage = func(query s3import.ListQuery, page *s3import.ListPage) error {
+			if query.Prefix != "" {
+				return nil
+			}
+			// The first is that of the command. The two of the first pass have equal totals, and each lacks another key.
+			if number := int(listingCount.Add(1)); number == 2 || number == 3 {
+				page.Objects = slices.Delete(page.Objects, number-1, number)
+			}
+			return nil
+		}
+		s.startImport(s.t)
+		result := s.finishImport(s.t, store)
+		require.Equal(s.t, []any{adminapi.ImportDone, int64(3)}, []any{result.State, result.CopiedCount})
+	})
+}
+
+func TestImportRepeatsFailedPageOfListing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		var keys []string
+		for number := range int64(5 * simulatedPageSize) {
+			keys = append(keys, formatNewKey(number+1))
+		}
+		store := s.newSimulatedStore(100, keys...)
+		var requestCount atomic.Int32
+		store.changePage = func(s3import.ListQuery, *s3import.ListPage) error {
+			if requestCount.Add(1)%3 == 0 {
+				return errStoreDown
+			}
+			return nil
+		}
+		s.startImport(s.t)
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
+	})
+}
+
+func TestImportedObjectWithoutDateIsNew(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		store := s.newSimulatedStore(100, lowerKey, testKey)
+		store.modifiedAt = time.Time{}
+		s.startImport(s.t)
+		found, err := s.newClientVia(time.Second).dispatcher.Get(s.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(s.t, err)
+		require.WithinDuration(s.t, time.Now(), time.Unix(0, found.Entry.ModifiedAt), time.Hour)
+		require.Equal(s.t, adminapi.ImportDone, s.finishImport(s.t, store).State)
+	})
+}
+
+func TestImportOptionsNeedFinalizedCluster(t *testing.T) {
+	runUnfinalizedScenario(t, func(s *scenario) {
+		s.newSimulatedStore(100)
+		_, err := s.newOperatorClient().StartImport(s.t.Context(), adminapi.ImportRequest{Name: mainBucket, Source: adminapi.ImportSource{ShouldSkipTags: true}})
+		require.ErrorContains(s.t, err, "finalize the upgrade first")
+	})
+}
+
 // The ordinary clients, faults, moves and splits run during an import. The history counts the source's objects as earlier puts.
 func TestImportSeeds(t *testing.T) {
 	for seed := range *importSeedCount {
@@ -290,9 +431,6 @@ func TestImportSeeds(t *testing.T) {
 				actors.Wait()
 				require.NoError(t, waitUntil(progressTimeout, r.advanceHealing))
 				require.Equal(t, adminapi.ImportDone, r.finishImport(t, store).State)
-				r.monitor.updateHistory(func(recorded *history.History) { // Listings are complete only from now on.
-					recorded.Listings = slices.DeleteFunc(recorded.Listings, func(listing history.Listing) bool { return listing.Bucket == mainBucket })
-				})
 				r.newKeyCount.Store(max(r.newKeyCount.Load(), 40))
 				require.NoError(t, r.checkAvailability())
 			})
