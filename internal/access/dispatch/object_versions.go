@@ -38,7 +38,7 @@ func (d *Dispatcher) ProbeSources(ctx context.Context, bucket string) error {
 	if known, err := d.GetState(ctx, bucket); err != nil {
 		return err
 	} else if known.Settings.Site.ImportID != 0 { // A get would ask the import's source.
-		_, err := d.List(ctx, bucket, ListOptions{Prefix: anyKey, Limit: 1})
+		_, err := d.List(ctx, bucket, NewProbeListOptions())
 		return err
 	}
 	if _, err := d.Get(ctx, bucket, anyKey, GetOptions{IsHeadOnly: true}); wire.GetCode(err) != wire.CodeNotFound {
