@@ -174,7 +174,7 @@ func (r *request) deleteBucket() error {
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
 	return r.runRead(r.bucket, new(r.getAccess()), func() error {
-		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
+		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.NewProbeListOptions())
 		return err
 	})
 }
