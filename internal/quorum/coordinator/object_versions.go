@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
@@ -23,11 +24,39 @@ func addsVersion(config *routing.Config, request *wire.TokenRequest) bool {
 
 // createVersionedToken returns the token of a write that adds a version, without a MAC, once the base is archived (A2).
 func (c *Coordinator) createVersionedToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (token wire.Token, err error) {
+	err = c.runWithArchivableHead(ctx, config, request.Key, func() (err error) {
+		token, err = c.attemptVersionedToken(ctx, config, request)
+		return err
+	})
+	return token, err
+}
+
+// runWithArchivableHead runs addVersion, and runs it again if the current version of key has needed a new ID (A2).
+func (c *Coordinator) runWithArchivableHead(ctx context.Context, config *routing.Config, key string, addVersion func() error) error {
+	if err := addVersion(); !errors.Is(err, archive.ErrRowRemoved) {
+		return err
+	}
+	_, err := c.repeatChange(ctx, config, &wire.ChangeVersionRequest{Key: key, Action: wire.ReissueVersion})
+	if wire.GetCode(err) == wire.CodeOutcomeUnknown { // The caller's own write has stored nothing.
+		return wire.NewError(wire.CodeUnavailable, "give the current version of key %q a new ID: %v", key, err)
+	} else if err != nil {
+		return err
+	}
+	return addVersion()
+}
+
+func (c *Coordinator) attemptVersionedToken(ctx context.Context, config *routing.Config, request *wire.TokenRequest) (token wire.Token, err error) {
 	endTurn, err := c.waitForKey(ctx, config, request.Key)
 	if err != nil {
 		return token, err
 	}
-	defer func() { endTurn(err == nil) }()
+	defer func() {
+		if err == nil {
+			endTurn(queuedPutDelay)
+		} else {
+			endTurn(0)
+		}
+	}()
 	token, found, err := c.createOrderedToken(ctx, config, request, true)
 	if err != nil {
 		return token, err
@@ -91,25 +120,42 @@ func (c *Coordinator) ChangeVersion(ctx context.Context, config *routing.Config,
 		} else if err := c.importIfUnwritten(ctx, config, request.Key); err != nil {
 			return err
 		}
-		for attempt := 0; ; attempt++ {
-			start := time.Now()
-			*reply, err = c.attemptChange(ctx, config, request)
-			if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
-				return err
-			} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
-				return wire.NewError(wire.CodeUnavailable, "%v", err)
-			}
-		}
+		return c.runWithArchivableHead(ctx, config, request.Key, func() (err error) {
+			*reply, err = c.repeatChange(ctx, config, request)
+			return err
+		})
 	})
 }
 
-func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (reply wire.ChangeVersionReply, err error) {
-	endTurn, err := c.waitForKey(ctx, config, request.Key)
-	if err != nil {
-		return reply, err
+func (c *Coordinator) repeatChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest) (wire.ChangeVersionReply, error) {
+	for attempt := 0; ; attempt++ {
+		start := time.Now()
+		reply, err := c.attemptChange(ctx, config, request, request.HasTurn && attempt == 0)
+		if code := wire.GetCode(err); code != wire.CodeConflict && code != wire.CodeSuperseded {
+			return reply, err
+		} else if clock.Sleep(ctx, paxos.ComputeBackoff(attempt, time.Since(start), maxRoundBackoff)) != nil {
+			return reply, wire.NewError(wire.CodeUnavailable, "%v", err)
+		}
+	}
+}
+
+func (c *Coordinator) attemptChange(ctx context.Context, config *routing.Config, request *wire.ChangeVersionRequest, hasTurn bool) (reply wire.ChangeVersionReply, err error) {
+	endTurn := func(time.Duration) {}
+	if !hasTurn {
+		if endTurn, err = c.waitForKey(ctx, config, request.Key); err != nil {
+			return reply, err
+		}
 	}
 	next, isSkipped, err := c.prepareChange(ctx, config, request)
-	if endTurn(next.Entry != nil); next.Entry == nil {
+	switch {
+	case next.Entry != nil:
+		endTurn(queuedPutDelay)
+	case request.Selector != nil && wire.GetCode(err) == wire.CodePreconditionFailed:
+		endTurn(repeatedChangeDelay) // At the end of a busy key's queue, every repetition would be outdated too.
+	default:
+		endTurn(0)
+	}
+	if next.Entry == nil {
 		return wire.ChangeVersionReply{IsSkipped: isSkipped}, err
 	}
 	if err = c.waitForWriteLimit(ctx, config, len(next.Body)); err == nil {
@@ -131,6 +177,8 @@ func (c *Coordinator) prepareChange(ctx context.Context, config *routing.Config,
 	token, err := completeToken(config, tokenRequest, found, 0)
 	if err != nil {
 		return next, false, err
+	} else if token.ShouldYield && request.Action == wire.ExpireVersion { // A sweep's consecutive writes would starve a client's.
+		return next, false, wire.NewError(wire.CodeConflict, "a write of key %q has priority", request.Key)
 	}
 	return c.getArchive().PrepareChange(ctx, config, archive.Change{Request: request, Head: found.getItem(), Token: token,
 		CheckSpace: func(kind wire.WriteKind) error { return c.checkFreeSpace(ctx, config, request.Key, kind) }})

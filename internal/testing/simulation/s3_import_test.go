@@ -303,7 +303,9 @@ func TestListingDuringImportIsCompleteOrRefused(t *testing.T) {
 
 		store.isDown.Store(true)
 		requireListing(dispatch.ListOptions{Prefix: "small/"}, "small/1", "small/3")
-		require.NoError(s.t, lister.dispatcher.ProbeSources(s.t.Context(), mainBucket))
+		for _, key := range []string{"", lowerKey, "other/"} {
+			require.NoError(s.t, lister.dispatcher.ProbeSources(s.t.Context(), mainBucket, key))
+		}
 		_, err := lister.listObjects(mainBucket, dispatch.ListOptions{Prefix: "other/"})
 		require.Equal(s.t, wire.CodeUnavailable, wire.GetCode(err))
 		store.isDown.Store(false)
