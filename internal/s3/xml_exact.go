@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -78,7 +79,7 @@ func checkElement(decoder *xml.Decoder, start xml.StartElement, valueType reflec
 func checkContent(decoder *xml.Decoder, subject string, allowsText bool, getChildType func(name string) (reflect.Type, error)) (hasText bool, err error) {
 	for {
 		token, err := decoder.Token()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return hasText, nil
 		} else if err != nil {
 			return false, s3error.New(s3error.MalformedXML, "the body is not an XML document: %v", err)
