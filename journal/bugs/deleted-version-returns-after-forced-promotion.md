@@ -5,9 +5,8 @@ The delete of a version got 204, and the key's next put made it readable.
 
 **Cause.** The standby had the version's row without a head that admits it. The delete found no version, and stored no tombstone.
 
-**Fix.** The delete also removes a live row whose ID lies between the current version and the head that it writes. That covers a
-forced recovery too. Unless it is deleted, such a row still becomes a version at the next put: removing all of them would destroy
-the only copies of acknowledged writes.
+**Fix.** The delete also removes a live row whose ID lies between the current version and the head that it writes.
+Unless it is deleted, such a row [still becomes a version](lost-versions-return-after-next-put.md) at the next put.
 
 **Cost.** One read for the delete of an absent version that is newer than the current one.
 

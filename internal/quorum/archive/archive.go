@@ -34,9 +34,29 @@ type Quorum interface {
 type Archive struct{ Quorum }
 
 // NeedsPreparation reports whether PrepareWrite may have anything to do for head.
-func NeedsPreparation(head *object.Entry) bool {
+func NeedsPreparation(config *routing.Config, head *object.Entry) bool {
 	state := head.GetVersionState()
-	return state.HasVersion() || state.HasPendingChange()
+	return state.HasVersion() || state.HasPendingChange() || config.WasForced()
+}
+
+// removeUnadmittedRows precedes the first version that key gets after a forced recovery. The survivor may have had rows above its
+// head, whose versions every read has reported as lost, and the new version would admit them.
+func (a Archive) removeUnadmittedRows(ctx context.Context, config *routing.Config, key string, currentID object.Version) error {
+	if !config.WasForced() || currentID.GetEpoch() >= config.Epoch {
+		return nil
+	}
+	rows := a.openKeyRows(config, key)
+	for position := object.FormatArchivePrefix(key); ; {
+		row, err := rows.findNextRow(ctx, position)
+		if err != nil || row == nil || !currentID.IsBelow(row.VersionState.ID) {
+			return err
+		}
+		if position = row.Key; row.VersionState.ID.GetEpoch() < config.Epoch { // A later one is that of a competing write.
+			if err := a.removeRow(ctx, config, key, row.VersionState.ID); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // ErrRowRemoved says that the current version cannot be archived under its ID, and needs wire.ReissueVersion.
@@ -54,9 +74,11 @@ func (a Archive) isRowRemoved(ctx context.Context, config *routing.Config, head 
 }
 
 // PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2). It may return ErrRowRemoved.
-func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, head Item, isNull bool) error {
+func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, key string, head Item, isNull bool) error {
 	state := head.Entry.GetVersionState()
-	if !state.IsKeptBy(isNull) {
+	if err := a.removeUnadmittedRows(ctx, config, key, state.ID); err != nil {
+		return err
+	} else if !state.IsKeptBy(isNull) {
 		return a.ApplyPendingChange(ctx, config, head.Entry)
 	} else if head.IsDamaged {
 		return createDamageError(head.Entry.Key, &state)

@@ -125,7 +125,7 @@ func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, chan
 	}
 	var state object.VersionState
 	if isNull := config.Settings.Versioning == routing.VersioningSuspended; config.Settings.IsVersioned() {
-		if err := a.PrepareWrite(ctx, config, head, isNull); err != nil {
+		if err := a.PrepareWrite(ctx, config, request.Key, head, isNull); err != nil {
 			return Item{}, err
 		}
 		state = object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, isNull, config.StateVersion)
@@ -248,7 +248,7 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	}
 	state.RestoredID, state.IsMarker = request.ID, request.ID.IsZero() || sourceState.IsMarker
 	if err = change.CheckSpace(wire.GetContentKind(source.Entry)); err == nil {
-		err = a.PrepareWrite(ctx, config, head, false)
+		err = a.PrepareWrite(ctx, config, request.Key, head, false)
 	}
 	if err == nil {
 		next, err = change.createHead(config, source, state, change.Token.ModifiedAt)

@@ -81,10 +81,12 @@ func (t *startedToken) readLocalCopy(local *replica.Replica) bool {
 	}
 	if !answer.Version.IsZero() {
 		stored, isKnown := local.TryGetEntry(config.Version, t.request.Key)
-		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || uploads.NeedsReceipt(&t.entry) ||
-			addsVersion(config, t.request) && archive.NeedsPreparation(&t.entry) {
+		if t.entry = stored.Entry; !isKnown || stored.Version != answer.Version || uploads.NeedsReceipt(&t.entry) {
 			return false
 		}
+	}
+	if addsVersion(config, t.request) && archive.NeedsPreparation(config, &t.entry) {
+		return false
 	}
 	t.Round.Known.Add(config.FindIndex(c.Caller.NodeID), &answer)
 	return t.request.Condition.Kind == wire.Unconditional || CheckCondition(t.request.Condition, &t.entry) == nil

@@ -61,7 +61,7 @@ func (c *Coordinator) attemptVersionedToken(ctx context.Context, config *routing
 	if err != nil {
 		return token, err
 	}
-	return token, c.getArchive().PrepareWrite(ctx, config, found.getItem(), config.Settings.Versioning == routing.VersioningSuspended)
+	return token, c.getArchive().PrepareWrite(ctx, config, request.Key, found.getItem(), config.Settings.Versioning == routing.VersioningSuspended)
 }
 
 // recoverVersionState returns request with the VersionState that a client of an earlier release has dropped from its token.

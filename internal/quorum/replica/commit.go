@@ -66,6 +66,13 @@ func (r *Registry) tryServeCommit(call *rpc.Call, requeue func(*rpc.Call)) (isTa
 
 // CommitValues applies notices. It does not wait for the entries to be durable.
 func (r *Registry) CommitValues(notices []wire.CommitNotice) error {
+	for _, notice := range notices {
+		if replica := r.getFencedReplica(notice.Fence); replica != nil && replica.GetConfig().Settings.IsVersioned() {
+			for _, value := range r.store.GetAccepted(replica.GetSourceID(), notice.Key) {
+				replica.archiveReplacedHead(new(value.GetEntry()))
+			}
+		}
+	}
 	var uncommitted []chosenValue
 	err := r.store.UpdateLazily(func(transaction *storage.Transaction) error {
 		uncommitted = r.applyNotices(transaction, notices)

@@ -51,6 +51,7 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 		if err := r.cacheEntries(item.Entry); err != nil {
 			return err
 		}
+		r.archiveReplacedHead(item.Entry)
 		byteCount += item.Entry.Msgsize() + len(item.Body)
 	}
 	err := r.updateFenced(version, byteCount, func(transaction *storage.Transaction, sourceID routing.SourceID) error {
@@ -90,7 +91,7 @@ func (r *Replica) applyItems(version uint64, origin wire.Cursor, items []Item, g
 // the disk, and calls done as storage.Store.TryUpdateAsync does. In every other case it does nothing and returns false.
 func (r *Replica) TryApplyAsync(version uint64, item Item, done func(error)) (isStarted bool) {
 	store, entry := r.registry.store, item.Entry
-	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || len(r.listUncachedKeys(entry)) > 0 {
+	if len(item.Body) >= bulkUpdateBytes || !entry.IsInline() || object.IsHiddenKey(entry.Key) || !r.isWriteInMemory(entry) {
 		return false
 	}
 	return store.TryUpdateAsync(func(transaction *storage.Transaction) error {

@@ -49,6 +49,7 @@ func (r *Replica) VoteOnInstance(request *wire.InstancePaxosRequest, body []byte
 	}
 	vote := instanceVote{replica: r, request: request, body: body}
 	if request.Value != nil {
+		r.archiveReplacedHead(request.Value) // A notice that has overtaken this request commits the value at once.
 		err := r.cacheEntries(request.Value) // A source that the token's round has not asked needs them for the commit too.
 		if err == nil {
 			err = r.updateFenced(request.ConfigVersion, len(body), vote.runPhase)
@@ -201,7 +202,8 @@ func (r *Registry) tryServeAccept(call *rpc.Call, _ func(*rpc.Call)) (isTaken bo
 		return false
 	}
 	replica, config, err := r.passFence(request.Fence)
-	if err != nil || checkBallot(request.Ballot, request.Fence) != nil || !r.store.IsEntryInMemory(replica.GetSourceID(), request.Key) {
+	if err != nil || checkBallot(request.Ballot, request.Fence) != nil || !r.store.IsEntryInMemory(replica.GetSourceID(), request.Key) ||
+		request.Value != nil && replica.mayLackKeptRow(request.Value) {
 		return false
 	}
 	vote := &instanceVote{replica: replica, request: &request, body: call.Body}

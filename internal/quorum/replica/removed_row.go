@@ -68,9 +68,14 @@ func (r *Replica) listUncachedKeys(entry *object.Entry) (keys []string) {
 	return keys
 }
 
+// isWriteInMemory reports whether the write of entry needs no lookup in the index, and no archiveReplacedHead.
+func (r *Replica) isWriteInMemory(entry *object.Entry) bool {
+	return len(r.listUncachedKeys(entry)) == 0 && !r.mayLackKeptRow(entry)
+}
+
 // isCommitInMemory reports whether the commit of any accepted value of key needs no lookup in the index.
 func (r *Replica) isCommitInMemory(key string) bool {
 	store, sourceID := r.registry.store, r.GetSourceID()
 	return store.IsEntryInMemory(sourceID, key) && (!r.GetConfig().Settings.IsVersioned() ||
-		!slices.ContainsFunc(store.GetAccepted(sourceID, key), func(value *storage.Accepted) bool { return len(r.listUncachedKeys(new(value.GetEntry()))) > 0 }))
+		!slices.ContainsFunc(store.GetAccepted(sourceID, key), func(value *storage.Accepted) bool { return !r.isWriteInMemory(new(value.GetEntry())) }))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -21,19 +22,23 @@ func (p *sitePair) addPromotedVersion() object.Version {
 	return id
 }
 
-// The standby has the row of the second version, but not the head that admits it.
+// promoteWithUnadmittedRow forces the promotion while the standby has the row of second, but not the head that admits it.
+func (p *sitePair) promoteWithUnadmittedRow() (first, second object.Version, caughtUpAt time.Time) {
+	p.setOriginVersioning(routing.VersioningEnabled)
+	first = p.addVersion(100)
+	p.waitForCatchUp()
+	outage := p.origin.network.rejectMessages(matchStandby())
+	p.rejectChunkCopies(uncopiedSize)
+	second = p.addVersion(100)
+	p.addVersion(uncopiedSize)
+	outage.releaseMessages()
+	time.Sleep(time.Minute)
+	return first, second, p.forcePromotion()
+}
+
 func TestVersionDeletedAfterForcedPromotionStaysDeleted(t *testing.T) {
 	runSitePair(t, func(p *sitePair) {
-		p.setOriginVersioning(routing.VersioningEnabled)
-		first := p.addVersion(100)
-		p.waitForCatchUp()
-		outage := p.origin.network.rejectMessages(matchStandby())
-		p.rejectChunkCopies(uncopiedSize)
-		second := p.addVersion(100)
-		p.addVersion(uncopiedSize)
-		outage.releaseMessages()
-		time.Sleep(time.Minute)
-		caughtUpAt := p.forcePromotion()
+		first, second, caughtUpAt := p.promoteWithUnadmittedRow()
 		require.NoError(p.t, versionClient{p.standby.newClientVia(time.Second), mainBucket}.removeVersion(testKey, second))
 		require.Equal(p.t, []object.Version{p.addPromotedVersion(), first}, p.listVersionsCopiedBy(caughtUpAt))
 	})
@@ -55,5 +60,17 @@ func TestCurrentVersionOfForcedPromotionSurvivesNextPut(t *testing.T) {
 		caughtUpAt := p.forcePromotion()
 		later := p.addPromotedVersion()
 		require.Equal(p.t, []object.Version{later, first}, p.listVersionsCopiedBy(caughtUpAt))
+	})
+}
+
+func TestVersionThatForcedPromotionHasLostStaysLost(t *testing.T) {
+	var expected, actual []object.Version
+	runSitePair(t, func(p *sitePair) {
+		first, _, caughtUpAt := p.promoteWithUnadmittedRow()
+		expected = []object.Version{p.addPromotedVersion(), first}
+		actual = p.listVersionsCopiedBy(caughtUpAt)
+	})
+	knownbug.AllowFailure(t, "A version that a forced promotion has lost can appear at its key's next put", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
 	})
 }
