@@ -133,7 +133,7 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 			if condition, err := target.parseCondition(); err == nil && readCtx.Err() == nil && r.deletesVersion(target.selector) {
 				target.isVersionDelete = true
 				if target.version, target.failure = r.server.options.Dispatcher.FindVersion(r.ctx, r.bucket, target.Key, target.selector); target.failure == nil {
-					target.failure = r.checkVersionDelete(target.version, condition, r.checkDelay)
+					target.failure = r.checkVersionDelete(target.version, condition, r.checkKeyDelay)
 				}
 				if affectsEveryKey(target.failure) {
 					return target.failure

@@ -24,6 +24,6 @@ func TestDeleteOfVersionChecksClientIfItMayUndoLaterWrite(t *testing.T) {
 	} {
 		found := &dispatch.Object{LastChange: test.lastChange, Entry: object.Entry{Attributes: object.SetAttribute(nil, object.VersionStateAttribute, test.state.Encode())}}
 		r := &request{server: &Server{options: Options{Clock: time.Now}}}
-		require.Equal(t, test.expected, r.checkVersionDelete(found, writeCondition{}, func(object.Version, time.Time) error { return errDelayedRequest }), name)
+		require.Equal(t, test.expected, r.checkVersionDelete(found, writeCondition{}, func(string, object.Version, time.Time) error { return errDelayedRequest }), name)
 	}
 }

@@ -191,17 +191,17 @@ func (r *request) deletesVersion(selector wire.VersionSelector) bool {
 }
 
 // checkVersionDelete tests the conditional headers of a delete on found, a result of FindVersion. If the client may have written
-// found after it gave up this request, it also runs checkClient, such as checkOverwrite. It is safe for concurrent use.
-func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCondition, checkClient func(object.Version, time.Time) error) error {
+// found after it gave up this request, it also runs checkClient, such as checkKeyOverwrite. It is safe for concurrent use.
+func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCondition, checkClient func(key string, version object.Version, modifiedAt time.Time) error) error {
 	switch state := found.Entry.GetVersionState(); {
 	case !state.HasVersion():
 		return nil
 	case !condition.acceptsVersion(&found.Entry):
 		return errPreconditionFailed
 	case found.LastChange != state.ID: // A change of tags or of the ACL leaves no time, so it may have followed the request.
-		return checkClient(found.LastChange, r.server.options.Clock())
+		return checkClient(found.Entry.Key, found.LastChange, r.server.options.Clock())
 	case state.IsNull:
-		return checkClient(state.ID, time.Unix(0, state.CreatedAt))
+		return checkClient(found.Entry.Key, state.ID, time.Unix(0, state.CreatedAt))
 	}
 	return nil // The request names the ID, so it has followed the only write of that version.
 }
@@ -209,7 +209,7 @@ func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCond
 // removeVersion returns what it has deleted, as FindVersion does. It is safe for concurrent use.
 func (r *request) removeVersion(key string, selector wire.VersionSelector, condition writeCondition) (*dispatch.Object, error) {
 	return r.server.options.Dispatcher.RemoveSelectedVersion(r.ctx, r.bucket, key, selector, func(found *dispatch.Object) error {
-		return r.checkVersionDelete(found, condition, r.checkOverwrite)
+		return r.checkVersionDelete(found, condition, r.checkKeyOverwrite)
 	})
 }
 
