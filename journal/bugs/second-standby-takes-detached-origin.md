@@ -6,6 +6,6 @@ Script `combinations/second-standby-takes-detached-origin`, from an independent 
 
 **Fix.** `promote`, `--force` and the worker refuse an origin that has handed over to another bucket. That alone misses a standby that is cut off until the detachment. So the origin counts its detachments in `Site.DetachCount`, and a fence requires the count from the last `replicate --from`.
 
-**Cost.** One field of the config, set from cluster version 5. A forced promotion waits up to 1 s longer for an origin that does not answer. Two forced promotions without an origin still both succeed: their clusters do not know each other.
+**Cost.** One field of the config, set from cluster version 5. Two forced promotions without an origin still both succeed: their clusters do not know each other.
 
 **Test.** `TestSecondStandbyIsNotPromoted`, `TestPendingPromotionEndsOnceOtherStandbyHasTakenOver`.

@@ -18,9 +18,6 @@ import (
 // maxSeedCount bounds the origin's addresses in a record, which every node holds.
 const maxSeedCount = 64
 
-// forcedCheckTimeout bounds how long a forced promotion waits to learn whether another standby has replaced the origin.
-const forcedCheckTimeout = time.Second
-
 // Replicate creates a standby with createBucket, and its record. If the standby exists, it replaces the origin's addresses and credential.
 func (s *Service) Replicate(ctx context.Context, request *adminapi.ReplicateRequest,
 	createBucket func(context.Context, directory.Creation) (*routing.Config, error),
@@ -152,41 +149,48 @@ func (s *Service) Promote(ctx context.Context, root *routing.Config, maxRefusal 
 
 // AbortPromotion withdraws the request for a handover. If that has committed, it completes the promotion instead.
 func (s *Service) AbortPromotion(ctx context.Context, root *routing.Config) (*adminapi.Standby, error) {
-	err := s.updateRecord(ctx, root, func(known *record) error {
-		_, err := s.withdrawPromotion(ctx, known, "an operator has aborted the promotion")
+	var isPromoted bool
+	err := s.updateRecord(ctx, root, func(known *record) (err error) {
+		isPromoted, err = s.withdrawPromotion(ctx, known, "an operator has aborted the promotion")
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return s.DescribeStandby(ctx, root)
+	standby, err := s.DescribeStandby(ctx, root)
+	if err == nil && isPromoted { // DescribeStandby reports that only once the worker has removed the record.
+		standby.State = adminapi.StandbyPromoted
+	}
+	return standby, err
 }
 
 // ForcePromotion fences the origin if that answers, and opens the standby. The worker repeats both until they succeed. It fails
 // if the origin answers that it has handed over to another bucket.
 func (s *Service) ForcePromotion(ctx context.Context, root *routing.Config) (*adminapi.Standby, error) {
 	var forced *record
+	var fenceErr error
 	err := s.updateRecord(ctx, root, func(known *record) error {
 		forced = known
 		if isStandby, err := s.isStandby(ctx, known.BucketID); !isStandby || known.FinalState != "" {
 			return err
 		}
 		known.FinalState = adminapi.StandbyForced
-		checkCtx, cancel := context.WithTimeout(ctx, forcedCheckTimeout)
-		defer cancel()
-		if origin, err := s.callOrigin(checkCtx, known, adminapi.HandoverDescribe); err == nil {
-			return checkOtherPrimary(origin, known.BucketID)
+		origin, err := s.callOrigin(ctx, known, adminapi.HandoverDescribe)
+		if fenceErr = err; err != nil { // The command does not wait for the origin a second time.
+			return nil
 		}
-		return nil
+		return checkOtherPrimary(origin, known.BucketID)
 	})
 	if err != nil {
 		return nil, err
 	} else if forced == nil || forced.FinalState != adminapi.StandbyForced {
 		return s.DescribeStandby(ctx, root)
 	}
-	origin, fenceErr := s.connectToOrigin(forced)
-	if fenceErr == nil {
+	origin, err := s.connectToOrigin(forced)
+	if err == nil {
 		defer origin.closeTransport()
+	}
+	if fenceErr = cmp.Or(fenceErr, err); fenceErr == nil || wire.GetCode(fenceErr) == wire.CodeNoSuchBucket {
 		fenceErr = s.forceHandover(ctx, origin, root)
 	}
 	if err := s.openWithoutHandover(ctx, forced); err != nil {

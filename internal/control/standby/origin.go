@@ -78,6 +78,8 @@ func checkDetachCount(site routing.Site, expectedCount uint32) error {
 func checkPromotable(reply *adminapi.HandoverReply, known *record) error {
 	if hasHandedOver(reply, known.BucketID) {
 		return nil
+	} else if site := reply.Settings.Site; site.Role == routing.RolePrimary && site.ImportID != 0 {
+		return wire.NewError(wire.CodeConflict, "the origin has an import that has not ended; wait for it, or stop it")
 	}
 	return cmp.Or(checkOtherPrimary(reply, known.BucketID), checkDetachCount(reply.Settings.Site, known.OriginDetachCount))
 }

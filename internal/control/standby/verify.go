@@ -1,12 +1,14 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -41,10 +43,19 @@ func (w *worker) listPages(ctx context.Context, options dispatch.ListOptions) (o
 	options.Limit, options.IncludeVersions = wire.MaxListLimit, true
 	var listings errgroup.Group
 	listings.Go(func() error {
-		return w.retryStep(ctx, wire.CodeWrongCluster, func() (err error) {
+		var refusal error
+		err := w.retryStep(ctx, wire.CodeWrongCluster, func() (err error) {
 			originPage, err = w.origin.dispatcher.List(ctx, w.origin.name, options)
+			if wire.GetCode(err) == wire.CodeUnavailable { // An import may have started, which refuses listings until its end (R24).
+				if origin, err := w.origin.handOver(ctx, adminapi.HandoverRequest{Step: adminapi.HandoverDescribe}); err == nil {
+					if refusal = checkPromotable(origin, w.record); refusal != nil {
+						return nil
+					}
+				}
+			}
 			return wrapError(err, "list the origin")
 		})
+		return cmp.Or(err, refusal)
 	})
 	listings.Go(func() error {
 		return w.retryStep(ctx, wire.CodeOK, func() (err error) {
