@@ -57,6 +57,7 @@ const (
 	MethodHeartbeat           rpc.Method = 88 // Its header is a continuity.Heartbeat.
 	MethodReadClock           rpc.Method = 95
 	MethodCommit              rpc.Method = 96
+	MethodReportClientLag     rpc.Method = 99 // Its header is defined by package clockskew.
 )
 
 // Methods for peers, for watches, webhooks, standbys and imports.
