@@ -1,8 +1,9 @@
 package s3
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -29,10 +30,10 @@ type signing struct {
 	hasReplacedLaterDelete atomic.Bool // The request's tombstone then stands for that delete.
 }
 
-var identitySeed = maphash.MakeSeed()
-
+// hashIdentity has the same result on every node.
 func hashIdentity(parts ...string) uint64 {
-	return maphash.String(identitySeed, strings.Join(parts, "\x00"))
+	digest := sha256.Sum256([]byte(strings.Join(parts, "\x00")))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // recordSendTime sets sentBy from the signed date of an authenticated request, whose handler began at startedAt. A read only
@@ -51,6 +52,9 @@ func (r *request) recordSendTime(startedAt time.Time) {
 	sentBy := r.server.clientClocks.EstimateSendTime(signedAt, startedAt, now, func() clockskew.Request { return r.describeSigning(startedAt) })
 	if sentBy.Before(startedAt) {
 		r.signing = &signing{Request: r.describeSigning(startedAt)}
+		if isWrite && r.server.options.SharedClocks.ReportLag(r.ctx, r.config, r.signing.Request, now) {
+			sentBy = startedAt
+		}
 	}
 	// A streamed body may take any time, and its stalls count instead.
 	if !r.hasStreamedBody() || startedAt.Sub(sentBy) >= minClientTimeout {
@@ -62,7 +66,7 @@ func (r *request) describeSigning(arrivedAt time.Time) clockskew.Request {
 	agent, _, _ := strings.Cut(r.Headers.Get("user-agent"), " ") // SDKs append the features that each request uses.
 	clientID := hashIdentity(r.claim.AccessKey, r.http.RemoteIP().String(), r.Headers.Get("x-forwarded-for"), agent)
 	described := clockskew.Request{ClientID: clientID, SignedAt: r.claim.GetSignedAt(), ArrivedAt: arrivedAt,
-		RepetitionID: hashIdentity(r.claim.AccessKey, r.http.RemoteAddr().String(), string(r.http.Method()), string(r.http.RequestURI()))}
+		RepetitionID: hashIdentity(r.claim.AccessKey, r.http.RemoteAddr().String(), r.http.LocalAddr().String(), string(r.http.Method()), string(r.http.RequestURI()))}
 	if invocation := r.Headers.Get("amz-sdk-invocation-id"); invocation != "" {
 		described.InvocationID = hashIdentity(r.claim.AccessKey, invocation)
 		for field := range strings.SplitSeq(r.Headers.Get("amz-sdk-request"), ";") {

@@ -128,7 +128,8 @@ type Options struct {
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
 	ClientTimeout time.Duration
 
-	SourceReader clockskew.SourceReader // nil takes the clocks of all nodes to equal Clock.
+	SourceReader clockskew.SourceReader   // nil takes the clocks of all nodes to equal Clock.
+	SharedClocks *clockskew.SharedClients // May be nil.
 
 	Clock    clock.Clock
 	Logger   *slog.Logger

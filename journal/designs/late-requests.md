@@ -30,7 +30,8 @@ joined two outages, which `TestRepeatedOutagesTeachNoClock` showed.
 
 **Cost.** A request with a right date takes no message and no lock, unless some client's clock is ahead. A write with another date, or
 a late one, reads the sources' clocks, at most once per second and partition. Five tables hold up to 16,384 items each, and one more
-the samples. A slow clock gets a 503 from each node until that has learned it. An upload that a proxy buffers for over 0.9 s can get
+the samples. A slow clock gets a 503 until it is learned, and its writes are
+[reported to one source](../bugs/slow-client-fails-behind-load-balancer.md) until their gateway has learned it too. An upload that a proxy buffers for over 0.9 s can get
 503 if its key is written meanwhile. Throughput was not measured.
 
 **What remains.** In each case a client that waits sends the same bytes at the same times, and must succeed.

@@ -34,6 +34,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/quorum/replication"
+	"github.com/reelhouse/reelstore/internal/s3/clockskew"
 	"github.com/reelhouse/reelstore/internal/serving/admission"
 	"github.com/reelhouse/reelstore/internal/serving/frontend"
 	"github.com/reelhouse/reelstore/internal/storage"
@@ -97,6 +98,7 @@ type Node struct {
 	Webhooks     *webhook.Service
 	Standbys     *standby.Service
 	Expiry       *expiry.Sweeper
+	ClientClocks *clockskew.SharedClients
 
 	options  Options
 	ctx      context.Context
@@ -238,6 +240,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Webhooks = webhook.NewService(webhook.Options{Directory: n.Directory, Dispatcher: n.Dispatcher, Caller: caller, Logger: options.Logger})
 	n.Webhooks.Register(mux)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
+	n.ClientClocks = &clockskew.SharedClients{Caller: caller, GetClusterVersion: n.Directory.GetClusterVersion}
+	n.ClientClocks.Register(mux)
 	wire.Register(mux, wire.MethodInspect, n.serveInspect)
 	overdue := replication.OverdueResolver{Replicas: n.Replicas, Commit: quorums.CommitAccepted, Logger: options.Logger}
 	reportUtilization := func(ctx context.Context) { n.reportUtilization(ctx, clients) }

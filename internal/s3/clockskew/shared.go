@@ -1,0 +1,65 @@
+package clockskew
+
+import (
+	"context"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/version"
+	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/peer"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
+
+// maxReportCount bounds the sources that one request is reported to. The second replaces one that does not answer.
+const maxReportCount = 2
+
+// SharedClients learns a slow clock from the requests of all gateways. A load balancer sends each retry to another one, so
+// they report a client's late-looking writes to one source of the bucket. It is safe for concurrent use.
+type SharedClients struct {
+	Caller            *peer.Caller
+	GetClusterVersion func() uint8
+
+	clients Clients
+}
+
+// Register adds the handler that ReportLag calls.
+func (s *SharedClients) Register(mux *wire.Mux) {
+	wire.Register(mux, wire.MethodReportClientLag, func(_ context.Context, _ *rpc.Call, report *lagRequest) (wire.Reply, error) {
+		request := Request{ClientID: report.ClientID, RepetitionID: report.RepetitionID, InvocationID: report.InvocationID, Attempt: report.Attempt,
+			SignedAt: time.Unix(0, report.SignedAt), ArrivedAt: time.Unix(0, report.ArrivedAt)}
+		sentBy := s.clients.EstimateSendTime(request.SignedAt, request.ArrivedAt, request.ArrivedAt, func() Request { return request })
+		return wire.Reply{Message: &lagReply{IsClockSlow: sentBy.Equal(request.ArrivedAt)}}, nil
+	})
+}
+
+// ReportLag reports whether a slow clock may explain the date of request, which arrived for the bucket of root at the cluster's
+// time now. It returns false if s or root is nil, or no source answers.
+func (s *SharedClients) ReportLag(ctx context.Context, root *routing.Config, request Request, now time.Time) (isClockSlow bool) {
+	// Only the gateway knows the fast clock that may make a later date look late.
+	if s == nil || root == nil || now.Sub(request.SignedAt) < dateResolution+MinClientTimeout {
+		return false
+	} else if s.GetClusterVersion() < version.Cluster5 { // The sources may lack the method, and an upgrade must fail no client.
+		return true
+	}
+	header := wire.Encode(&lagRequest{ClientID: request.ClientID, RepetitionID: request.RepetitionID, InvocationID: request.InvocationID,
+		Attempt: request.Attempt, SignedAt: request.SignedAt.UnixNano(), ArrivedAt: now.UnixNano()})
+	for offset := range uint64(min(maxReportCount, len(root.Sources))) {
+		source := root.Sources[(request.ClientID+offset)%uint64(len(root.Sources))]
+		if reply, err := s.sendReport(ctx, source, header); err == nil {
+			return reply.IsClockSlow
+		}
+	}
+	return false
+}
+
+func (s *SharedClients) sendReport(ctx context.Context, source routing.Source, header []byte) (reply lagReply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	response, err := wire.Call(ctx, s.Caller.Transport, s.Caller.Addresses.Resolve(source.NodeID, source.Address), rpc.Request{
+		Method: wire.MethodReportClientLag, Header: header, Timeout: readTimeout, Recipient: rpc.Recipient{NodeHash: wire.HashNodeID(source.NodeID)}})
+	if err == nil {
+		_, err = wire.DecodeResponse(response, &reply)
+	}
+	return reply, err
+}
