@@ -128,6 +128,23 @@ func TestClientWithSlowClockWritesBusyKeyAndSettings(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// No gateway receives two attempts, as behind a load balancer in a large cluster.
+func TestClientWithSlowClockRetriesThroughOtherGateways(t *testing.T) {
+	bucket, key, nodes, attemptCount := createBucket(t), "key", cluster.File.Nodes, 0
+	require.NoError(t, putText(t, newSDKClient(), bucket, key, "text"))
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		_, address, _ := strings.Cut(nodes[attemptCount].S3Endpoint, "://")
+		attemptCount++
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}}
+	slow := newSDKClient(skewedSigner(-10*time.Minute).setOption, createClientAddress(), func(options *s3.Options) {
+		options.HTTPClient = &http.Client{Transport: transport}
+		options.Retryer = retry.AddWithMaxAttempts(retry.AddWithMaxBackoffDelay(retry.NewStandard(), 100*time.Millisecond), len(nodes))
+	})
+	_, err := slow.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: &bucket, Key: &key})
+	require.NoError(t, err)
+}
+
 func TestClientWithSlowClockReplacesItsOwnWritesWithoutRetries(t *testing.T) {
 	bucket, key := "slow-"+strings.ToLower(rand.Text()), "key"
 	slow := newSDKClient(skewedSigner(-10*time.Minute).setOption, createClientAddress(), func(options *s3.Options) { options.RetryMaxAttempts = 1 })

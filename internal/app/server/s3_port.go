@@ -21,6 +21,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		SpillDirectory: s.config.DataDirectory,
 		GetSpillSpace:  func() int64 { return s.node.Store.GetSpareBytes(storage.ClassBody) },
 		Logger:         s.logger, AuditLog: s.auditLog, OnRequest: s.requests.ObserveS3Request, OnBucketRequest: s.requests.Buckets.ObserveS3Request,
+		SharedClocks: s.node.ClientClocks,
 	})
 	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })
