@@ -52,8 +52,8 @@ func (r *request) recordSendTime(startedAt time.Time) {
 	sentBy := r.server.clientClocks.EstimateSendTime(signedAt, startedAt, now, func() clockskew.Request { return r.describeSigning(startedAt) })
 	if sentBy.Before(startedAt) {
 		r.signing = &signing{Request: r.describeSigning(startedAt)}
-		if isWrite && r.server.options.SharedClocks.ReportLag(r.ctx, r.config, r.signing.Request, now) {
-			sentBy = startedAt
+		if isWrite {
+			sentBy = r.server.options.SharedClocks.ReportLag(r.ctx, r.config, r.signing.Request, sentBy, now)
 		}
 	}
 	// A streamed body may take any time, and its stalls count instead.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,18 +131,31 @@ func TestClientWithSlowClockWritesBusyKeyAndSettings(t *testing.T) {
 
 // No gateway receives two attempts, as behind a load balancer in a large cluster.
 func TestClientWithSlowClockRetriesThroughOtherGateways(t *testing.T) {
-	bucket, key, nodes, attemptCount := createBucket(t), "key", cluster.File.Nodes, 0
+	bucket, key, nodes := createBucket(t), "key", cluster.GetFile().Nodes
 	require.NoError(t, putText(t, newSDKClient(), bucket, key, "text"))
-	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
-		_, address, _ := strings.Cut(nodes[attemptCount].S3Endpoint, "://")
-		attemptCount++
-		return new(net.Dialer).DialContext(ctx, network, address)
-	}}
-	slow := newSDKClient(skewedSigner(-10*time.Minute).setOption, createClientAddress(), func(options *s3.Options) {
-		options.HTTPClient = &http.Client{Transport: transport}
-		options.Retryer = retry.AddWithMaxAttempts(retry.AddWithMaxBackoffDelay(retry.NewStandard(), 100*time.Millisecond), len(nodes))
-	})
-	_, err := slow.DeleteObjectTagging(t.Context(), &s3.DeleteObjectTaggingInput{Bucket: &bucket, Key: &key})
+	createClient := func(skew skewedSigner, address func(*s3.Options)) *s3.Client {
+		var attemptCount atomic.Int64
+		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+			_, host, _ := strings.Cut(nodes[int(attemptCount.Add(1))%len(nodes)].S3Endpoint, "://")
+			return new(net.Dialer).DialContext(ctx, network, host)
+		}}
+		return newSDKClient(skew.setOption, address, func(options *s3.Options) {
+			options.HTTPClient = &http.Client{Transport: transport}
+			options.Retryer = retry.AddWithMaxAttempts(retry.AddWithMaxBackoffDelay(retry.NewStandard(), 100*time.Millisecond), len(nodes))
+		})
+	}
+	input := &s3.DeleteObjectTaggingInput{Bucket: &bucket, Key: &key}
+	_, err := createClient(skewedSigner(-10*time.Minute), createClientAddress()).DeleteObjectTagging(t.Context(), input)
+	require.NoError(t, err)
+
+	// A right clock is slow beside a fast one that shares its address.
+	address := createClientAddress()
+	fast := createClient(skewedSigner(10*time.Second), address)
+	for range nodes {
+		_, err = fast.HeadBucket(t.Context(), &s3.HeadBucketInput{Bucket: &bucket})
+		require.NoError(t, err)
+	}
+	_, err = createClient(0, address).DeleteObjectTagging(t.Context(), input)
 	require.NoError(t, err)
 }
 

@@ -9,6 +9,7 @@ type lagRequest struct {
 	Attempt                              int
 	SignedAt                             int64
 	ArrivedAt                            int64 // The cluster's time, so a delay of this message does not change the lag.
+	Delay                                int64 // The age of the date by the fastest clock that the gateway knows for the client, in nanoseconds.
 }
 
-type lagReply struct{ IsClockSlow bool }
+type lagReply struct{ IsClockKnown bool }

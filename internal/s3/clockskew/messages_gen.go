@@ -11,7 +11,7 @@ func (z lagReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
 	o = append(o, 0x91)
-	o = msgp.AppendBool(o, z.IsClockSlow)
+	o = msgp.AppendBool(o, z.IsClockKnown)
 	return
 }
 
@@ -24,9 +24,9 @@ func (z *lagReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.IsClockSlow, bts, err = msgp.ReadBoolBytes(bts)
+		z.IsClockKnown, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "IsClockSlow")
+			err = msgp.WrapError(err, "IsClockKnown")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -53,14 +53,15 @@ func (z lagReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *lagRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ClientID)
 	o = msgp.AppendUint64(o, z.RepetitionID)
 	o = msgp.AppendUint64(o, z.InvocationID)
 	o = msgp.AppendInt(o, z.Attempt)
 	o = msgp.AppendInt64(o, z.SignedAt)
 	o = msgp.AppendInt64(o, z.ArrivedAt)
+	o = msgp.AppendInt64(o, z.Delay)
 	return
 }
 
@@ -121,6 +122,14 @@ func (z *lagRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Delay, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -135,6 +144,6 @@ func (z *lagRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *lagRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
