@@ -8,4 +8,6 @@ It also emptied a bucket whose last copy was on a node that had been replaced wh
 
 **Fix.** It syncs from every running node that still has a removed copy, and such a node serves its feed only to a survivor. In a partition that has been forced before, only the copy of the last move counts, because any other may hold rows that the earlier recovery has lost.
 
+**Cost.** During a rolling upgrade, a node of `fbce5825` neither serves nor reads a removed copy. The command then fails and names the node: upgrade it, or give that copy up with `--survivor`.
+
 Test: `TestForcedRecoveryKeepsWritesOfRemovedCopy`.

@@ -60,6 +60,10 @@ func TestControlTrafficGrowth(t *testing.T) {
 		extraPeriodicCount := int(periodicRate * max(large[step].duration-reference[step].duration, 0).Seconds())
 		assert.LessOrEqual(t, large[step].median.messageCount-extraPeriodicCount, reference[step].median.messageCount*3/2+10, step)
 	}
+	countAperiodic := func(counted *traffic) int {
+		return counted.messageCount - counted.methodCounts[wire.MethodHeartbeat] - counted.methodCounts[wire.MethodExchangeCheckpoints]
+	}
+	assert.LessOrEqual(t, countAperiodic(large["status"].median), countAperiodic(reference["status"].median)*3/2+10, "status without periodic messages")
 	// Every node takes part in these steps, so the busiest one may grow with the cluster, but no faster.
 	for _, step := range []string{"wait", "initialize", "status"} {
 		assert.Less(t, float64(large[step].busiest.messageCount), 1.5*growth*float64(reference[step].busiest.messageCount), step)
