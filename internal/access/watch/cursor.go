@@ -28,6 +28,16 @@ type interval struct {
 	Positions []wire.Cursor
 }
 
+// coversAllKeys reports whether the first interval starts at "", and the starts rise strictly.
+func (c *cursor) coversAllKeys() bool {
+	for index := 1; index < len(c.Intervals); index++ {
+		if c.Intervals[index].Start <= c.Intervals[index-1].Start {
+			return false
+		}
+	}
+	return len(c.Intervals) > 0 && c.Intervals[0].Start == ""
+}
+
 // encodeCursor returns URL-safe base64 of c and its checksum.
 func encodeCursor(c *cursor) string {
 	encoded := wire.Encode(c)
@@ -42,7 +52,7 @@ func decodeCursor(text string) (decoded cursor, err error) {
 	if err != nil || length < 0 || object.ComputeChecksum(encoded[:length]) != binary.BigEndian.Uint32(encoded[length:]) {
 		return decoded, errMalformedCursor
 	}
-	if _, err := decoded.UnmarshalMsg(encoded[:length]); err != nil || len(decoded.Intervals) == 0 {
+	if _, err := decoded.UnmarshalMsg(encoded[:length]); err != nil || !decoded.coversAllKeys() {
 		return decoded, errMalformedCursor
 	}
 	return decoded, nil

@@ -64,12 +64,16 @@ func (f *follower) followInterval(ctx context.Context) {
 		finished := f.runRound(ctx, f.request)
 		if finished.err == nil {
 			finished.reply.Changes = f.removeRepeatedChanges(finished.reply.Changes)
-		} else if wire.GetCode(finished.err) == wire.CodeWrongCluster { // Other intervals may still have changes.
+		} else if wire.GetCode(finished.err) == wire.CodeWrongCluster {
 			select {
 			case f.drained <- finished:
 			case <-ctx.Done():
 			}
-			return
+			// Other intervals may still have changes, and a detach may reopen the bucket before those are delivered.
+			if clock.Sleep(ctx, maxRetryDelay) != nil {
+				return
+			}
+			continue
 		}
 		select {
 		case f.results <- finished:

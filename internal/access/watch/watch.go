@@ -18,7 +18,6 @@ const minEmptyBatchInterval = time.Second
 
 // Cluster is the part of a dispatch.Dispatcher that a watch uses.
 type Cluster interface {
-	GetConfig(ctx context.Context, bucket string) (*routing.Config, error)
 	ReadChanges(ctx context.Context, bucket string, request wire.WatchRequest) (*wire.WatchReply, error)
 	StartChangeWait(partitionID routing.PartitionID, wait wire.ChangeWait, done func(error))
 }
@@ -58,9 +57,10 @@ type watcher struct {
 	cursor        cursor
 	caughtUpAt    map[string]time.Time // By the start of the interval.
 	results       chan result
-	drained       chan result // Receives the round of each interval that has ended with CodeWrongCluster.
+	drained       chan result // Receives each round that has ended with CodeWrongCluster.
 	hasNewSources bool        // Since the last batch.
-	drainedCount  int         // Of the intervals that have no further change, because the bucket has been handed over.
+	// drainedStarts holds the start of each interval whose last round has found the bucket handed over, and no further change.
+	drainedStarts map[string]bool
 	followers     sync.WaitGroup
 }
 
@@ -72,20 +72,17 @@ type result struct {
 	err     error
 }
 
-// Run calls deliver for each batch, on the calling goroutine. Once it has found the bucket it retries while the cluster is
-// unavailable. It returns the error of deliver, that of ctx, or a *wire.Status that no retry can cure.
+// Run calls deliver for each batch, on the calling goroutine. It retries while the cluster is unavailable. It returns the
+// error of deliver, that of ctx, or a *wire.Status that no retry can cure.
 func Run(ctx context.Context, cluster Cluster, options Options, deliver func(Batch) error) (err error) {
 	w := &watcher{cluster: cluster, options: options, caughtUpAt: make(map[string]time.Time), results: make(chan result), drained: make(chan result),
-		cursor: cursor{BucketID: options.BucketID, Prefix: options.Prefix, Intervals: []interval{{}}}}
+		drainedStarts: make(map[string]bool), cursor: cursor{BucketID: options.BucketID, Prefix: options.Prefix, Intervals: []interval{{}}}}
 	if options.Cursor != "" {
 		if w.cursor, err = decodeCursor(options.Cursor); err != nil {
 			return err
 		} else if w.cursor.Prefix != options.Prefix {
 			return wire.NewError(wire.CodeInvalid, "the cursor belongs to prefix %q, not %q", w.cursor.Prefix, options.Prefix)
 		}
-	}
-	if _, err := cluster.GetConfig(ctx, options.Bucket); err != nil {
-		return err
 	}
 	if options.Cursor == "" && !options.IsFromBeginning {
 		if err := w.findStart(ctx); err != nil {
@@ -139,6 +136,7 @@ func (w *watcher) applyResult(finished result) (addedIndex int, err error) {
 	} else if w.cursor.BucketID != 0 && w.cursor.BucketID != reply.BucketID {
 		return 0, wire.NewError(wire.CodeNoSuchBucket, "the cursor belongs to another bucket, or to a deleted one with the name %q", w.options.Bucket)
 	}
+	delete(w.drainedStarts, request.From)
 	index, _ := slices.BinarySearchFunc(w.cursor.Intervals, request.From, func(covered interval, start string) int { return strings.Compare(covered.Start, start) })
 	w.cursor.BucketID, w.cursor.Intervals[index] = reply.BucketID, interval{request.From, reply.Epoch, reply.Positions}
 	w.hasNewSources = w.hasNewSources || !slices.EqualFunc(request.Positions, reply.Positions, func(first, second wire.Cursor) bool {
@@ -183,7 +181,7 @@ func (w *watcher) deliverBatches(ctx context.Context, deliver func(Batch) error)
 			}
 		case finished := <-w.drained:
 			w.caughtUpAt[finished.request.From] = finished.sentAt
-			if w.drainedCount++; w.drainedCount < len(w.cursor.Intervals) {
+			if w.drainedStarts[finished.request.From] = true; len(w.drainedStarts) < len(w.cursor.Intervals) {
 				continue
 			} else if !wasCaughtUp {
 				batch := w.createBatch(nil)
