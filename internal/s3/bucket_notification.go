@@ -92,9 +92,15 @@ func (r *request) putBucketNotification() error {
 }
 
 func (d *notificationDocument) parseRules() (rules []webhook.Rule, err error) {
-	for index, queue := range d.Queues {
+	for index := range d.Queues {
+		queue := &d.Queues[index]
+		for number := index + 1; queue.ID == ""; number++ {
+			if id := fmt.Sprint("rule-", number); !slices.ContainsFunc(d.Queues, func(other queueConfiguration) bool { return other.ID == id }) {
+				queue.ID = id
+			}
+		}
 		rule, err := queue.parseRule()
-		rule.ID = cmp.Or(queue.ID, fmt.Sprintf("rule-%d", index+1))
+		rule.ID = queue.ID
 		if err == nil && slices.ContainsFunc(rules, func(earlier webhook.Rule) bool { return earlier.ID == rule.ID }) {
 			err = fmt.Errorf("its Id %q is not unique", rule.ID)
 		}

@@ -157,7 +157,7 @@ func (r *request) selectRoute() error {
 		}
 		return s3error.New(s3error.NoSuchBucket, "%v", err)
 	}
-	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && (id != "" || r.operation.action.GetRight() != directory.RightRead) {
+	if id, isPresent := r.Query.Lookup("versionId"); kind == objectResource && isPresent && found != preflightOperation && (id != "" || r.operation.action.GetRight() != directory.RightRead) {
 		return cmp.Or(validateKey(r.key), r.selectVersion(id))
 	} else if kind == objectResource {
 		return validateKey(r.key)

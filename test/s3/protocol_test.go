@@ -174,8 +174,10 @@ func TestPublicReadAndCORS(t *testing.T) {
 		require.Equal(t, http.StatusForbidden, response.StatusCode)
 	}
 	for method, expected := range map[string]int{"GET": http.StatusOK, "PUT": http.StatusForbidden} {
-		response, _ := sendRequest(t, http.MethodOptions, target, "", "Origin", origin, "Access-Control-Request-Method", method)
-		require.Equal(t, expected, response.StatusCode)
+		for _, query := range []string{"", "?versionId=any"} {
+			response, _ := sendRequest(t, http.MethodOptions, target+query, "", "Origin", origin, "Access-Control-Request-Method", method)
+			require.Equal(t, expected, response.StatusCode)
+		}
 	}
 }
 
