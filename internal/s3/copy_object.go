@@ -91,7 +91,8 @@ func (r *request) selectCopyMetadata(source *dispatch.Object) ([]object.Attribut
 		if r.isCopyToItself(source) && !r.Headers.Has(payload.AlgorithmHeader) && r.Headers.Get(taggingDirectiveHeader) != "REPLACE" {
 			return nil, s3error.New(s3error.InvalidRequest, "a copy of an object to itself must change its metadata, tags or checksum")
 		}
-		return slices.DeleteFunc(object.SetAttribute(source.Entry.Attributes, object.ACLAttribute, ""), isChecksumAttribute), nil
+		attributes := object.SetAttribute(source.Entry.Attributes, object.UploadIDAttribute, "") // No upload has created the copy.
+		return slices.DeleteFunc(object.SetAttribute(attributes, object.ACLAttribute, ""), isChecksumAttribute), nil
 	default:
 		return nil, s3error.New(s3error.InvalidArgument, "x-amz-metadata-directive %q is neither COPY nor REPLACE", directive)
 	}

@@ -35,13 +35,19 @@ type VersionState struct {
 	// LastChange is the result of Entry.GetLastChange if that write has changed only another version, and otherwise zero. It
 	// follows the encoded tuple, and only if it is set, so that every release encodes an archive row alike.
 	LastChange Version `msg:"-"`
+	// CurrentSince is the result of Entry.GetCurrentSince if that write has left the current version in place, and otherwise zero.
+	// It follows LastChange. A release that drops it only makes the write look like a new version to webhooks.
+	CurrentSince Version `msg:"-"`
 }
 
 // Encode returns the value of VersionStateAttribute.
 func (s *VersionState) Encode() string {
 	encoded, _ := s.MarshalMsg(make([]byte, 0, 128)) // Encoding into memory cannot fail.
-	if !s.LastChange.IsZero() {
+	if !s.LastChange.IsZero() || !s.CurrentSince.IsZero() {
 		encoded, _ = s.LastChange.MarshalMsg(encoded)
+	}
+	if !s.CurrentSince.IsZero() {
+		encoded, _ = s.CurrentSince.MarshalMsg(encoded)
 	}
 	return string(encoded)
 }
@@ -50,7 +56,9 @@ func (s *VersionState) Encode() string {
 func DecodeVersionState(encoded string) (state VersionState) {
 	if encoded != "" {
 		if remainder, _ := state.UnmarshalMsg([]byte(encoded)); len(remainder) > 0 { // A MAC or a checksum covers every encoded state.
-			_, _ = state.LastChange.UnmarshalMsg(remainder)
+			if remainder, _ = state.LastChange.UnmarshalMsg(remainder); len(remainder) > 0 {
+				_, _ = state.CurrentSince.UnmarshalMsg(remainder)
+			}
 		}
 	}
 	return state
@@ -70,6 +78,9 @@ func (e *Entry) GetVersionState() VersionState {
 // GetLastChange returns a Version of the key's entry after which no write has changed the attributes of the version that e,
 // a head or an archive row, holds.
 func (e *Entry) GetLastChange() Version { return cmp.Or(e.GetVersionState().LastChange, e.Version) }
+
+// GetCurrentSince returns the Version of the write that made the content of the head e current, by adding or promoting it.
+func (e *Entry) GetCurrentSince() Version { return cmp.Or(e.GetVersionState().CurrentSince, e.Version) }
 
 // HasVersion is false for the head of a key without versions.
 func (s *VersionState) HasVersion() bool { return !s.ID.IsZero() }

@@ -284,6 +284,9 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 			base := c.Head.Entry.GetVersionState()
 			state.BucketID, state.StateVersion = base.BucketID, base.StateVersion
 		}
+		if state.HasVersion() && state.ID == c.Head.Entry.GetVersionState().ID || c.Request.Action == wire.ReissueVersion {
+			state.CurrentSince = c.Head.Entry.GetCurrentSince()
+		}
 		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, state.Encode())
 	}
 	return Item{Entry: &head, Body: content.Body}, nil
