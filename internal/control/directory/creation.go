@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -87,6 +88,7 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 	}
 	config.OrderCreationAfter(previous)
 	config.Interval.IsHashed, config.Settings.Site = request.IsHashed, request.Site
+	config.Settings.Site.RecreationCount = d.selectRecreationCount(request.Site, previous)
 	config.Settings.IsPublicRead = request.IsPublicRead
 	config.Settings.SetOwnership(request.Ownership)
 	if config.Settings.Generation = d.selectGeneration(previous); request.Creator != nil && !request.Creator.HasRight(config, RightAdmin) {
@@ -96,6 +98,18 @@ func (d *Directory) prepareFirstConfig(ctx context.Context, request Creation, bu
 		config.Settings.Quota = routing.Quota{MaxBytes: previous.Settings.Quota.MaxBytes, MaxObjects: previous.Settings.Quota.MaxObjects}
 	}
 	return config, nil
+}
+
+// selectRecreationCount returns routing.Site.RecreationCount for a bucket with site that replaces previous, which may be nil.
+func (d *Directory) selectRecreationCount(site routing.Site, previous *routing.Config) uint32 {
+	isFinalized := d.GetClusterVersion() >= version.Cluster5 || previous != nil && previous.Settings.Site.RecreationCount > 0
+	switch {
+	case !isFinalized:
+		return 0
+	case site.Role == routing.RoleStandby || previous == nil:
+		return site.RecreationCount
+	}
+	return previous.Settings.Site.RecreationCount + 1
 }
 
 // splitVersionGap exceeds the versions that a partition still chooses under the seal, for its deletion or a move that ends.

@@ -77,7 +77,7 @@ func createStandby(ctx context.Context, request *adminapi.ReplicateRequest, orig
 	}
 	return createBucket(ctx, directory.Creation{Name: request.Name, RequestID: routing.DrawID[uint64](), IsHashed: origin.IsHashed,
 		Ownership: routing.OwnershipEnforced, // The origin may ignore object ACLs. Like its ACL and its policy, that setting follows at the handover.
-		Site: routing.Site{Role: routing.RoleStandby, Generation: site.Generation + 1, PeerID: origin.BucketID,
+		Site: routing.Site{Role: routing.RoleStandby, Generation: site.Generation + 1, RecreationCount: site.RecreationCount, PeerID: origin.BucketID,
 			Location: origin.Location[:min(len(origin.Location), routing.MaxLocationLength)]}})
 }
 

@@ -149,6 +149,9 @@ type Site struct {
 	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
 	DetachCount  uint32      // The detachments of the bucket as an origin. Each ends the earlier standbys' right to fence it (R23).
+	// RecreationCount is one above that of the deleted bucket with this name, or that of the origin if the bucket was created as a
+	// standby. It never changes, and is 0 in a bucket that was created before version.Cluster5. With it, a key's events have one order (R21).
+	RecreationCount uint32
 }
 
 // OperatorAbortReason is the MoveRecord.AbortReason of a move or a split that no fault has aborted.

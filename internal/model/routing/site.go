@@ -120,10 +120,11 @@ func (c *Config) checkPrimary() error {
 	return nil
 }
 
-// changeSite keeps the generation, the count of detachments and the import. A forced handover may interrupt that, and a detach resumes it.
+// changeSite keeps the generation, the counts and the import. A forced handover may interrupt that, and a detach resumes it.
 func (c *Config) changeSite(site Site) *Config {
 	settings := c.Settings
 	site.Generation, site.DetachCount, site.ImportID = settings.Site.Generation, settings.Site.DetachCount, settings.Site.ImportID
+	site.RecreationCount = settings.Site.RecreationCount
 	settings.Site = site
 	return c.ChangeSettings(settings)
 }
