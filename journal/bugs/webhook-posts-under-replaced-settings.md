@@ -4,8 +4,8 @@ Found by reading the code for other decisions on a copy of a record. A node whos
 
 **Cause.** The worker took the rules and the URL from that copy.
 
-**Fix.** It reads both from a quorum of the system bucket before each batch with events. Deliveries outlast an outage of that bucket, so after 1 s it uses the copy. A node that is cut off from the system bucket alone can thus still use replaced settings.
+**Fix.** It reads both from a quorum of the system bucket before each batch with events. This also fixes `clients/replaced-rules-still-deliver`. For an outage of that bucket, see `replaced-url-receives-events-in-partition.md`.
 
-**Cost.** Two directory reads for each batch with events, and up to 1 s for each while the system bucket is down.
+**Cost.** Two directory reads for each batch with events.
 
 **Test.** `TestWebhookPostsNothingUnderReplacedSettings`.

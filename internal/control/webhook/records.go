@@ -96,7 +96,7 @@ func ParseARN(arn string) (targetName string, err error) {
 	return targetName, ValidateTargetName(targetName)
 }
 
-// The names of events in a record. An entry does not tell whether a copy or a form has written it.
+// The names of events in a record. A copy, a form upload, an import and a restore count as puts.
 const (
 	eventPut       = "ObjectCreated:Put"
 	eventMultipart = "ObjectCreated:CompleteMultipartUpload"
@@ -116,10 +116,21 @@ func getEventName(change *wire.Change) string {
 	switch {
 	case change.Kind == wire.ChangeDelete:
 		return eventDelete
-	case change.PartCount > 0:
+	case change.PartCount > 0 && !change.IsCopy:
 		return eventMultipart
 	}
 	return eventPut
+}
+
+// formatSequencer orders the events of a key (R21). A write that leaves the current version in place repeats its sequencer.
+// The versions of a re-created bucket start anew, so its sequencers have a prefix. Its first digit exceeds that of every
+// timestamp, so they sort above those without one, whichever side a receiver pads.
+func formatSequencer(recreationCount uint32, change *wire.Change) string {
+	sequencer := strings.ToUpper(strings.ReplaceAll(change.GetCurrentSince().String(), ".", ""))
+	if recreationCount == 0 {
+		return sequencer
+	}
+	return fmt.Sprintf("F%015X%s", recreationCount, sequencer)
 }
 
 // Rule is one QueueConfiguration of a bucket.

@@ -66,14 +66,14 @@ type eventRecord struct {
 	} `json:"s3"`
 }
 
-func newEventRecord(bucket, ruleID string, change *wire.Change) eventRecord {
+func newEventRecord(bucket string, recreationCount uint32, ruleID string, change *wire.Change) eventRecord {
 	record := eventRecord{EventVersion: "2.1", EventSource: "aws:s3", Region: "us-east-1", EventName: getEventName(change),
 		EventTime: time.Unix(0, change.ModifiedAt).UTC().Format("2006-01-02T15:04:05.000Z")}
 	record.S3.SchemaVersion, record.S3.ConfigurationID = "1.0", ruleID
 	record.S3.Bucket.Name, record.S3.Bucket.ARN = bucket, "arn:aws:s3:::"+bucket
 	described := &record.S3.Object
 	described.Key = strings.ReplaceAll(url.QueryEscape(change.Key), "%2F", "/")
-	described.Sequencer = strings.ToUpper(strings.ReplaceAll(change.Version.String(), ".", ""))
+	described.Sequencer = formatSequencer(recreationCount, change)
 	if change.Kind == wire.ChangePut {
 		described.Size, described.ETag = &change.Size, object.FormatETag(change.MD5, change.PartCount)
 	}

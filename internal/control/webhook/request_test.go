@@ -25,7 +25,7 @@ func TestSignatureMatchesTheSpecification(t *testing.T) {
 func TestBodiesHoldEveryRecordWithinTheLimit(t *testing.T) {
 	var records, decoded []eventRecord
 	for length := 1; length <= object.MaxKeyLength; length += 3 {
-		records = append(records, newEventRecord("clips", "<rule>", &wire.Change{ListItem: wire.ListItem{Key: strings.Repeat(`"`, length)}}))
+		records = append(records, newEventRecord("clips", 0, "<rule>", &wire.Change{ListItem: wire.ListItem{Key: strings.Repeat(`"`, length)}}))
 	}
 	for body, recordCount := range encodeBodies(records) {
 		var message struct{ Records []eventRecord }

@@ -22,6 +22,9 @@ const (
 	// A failed request is repeated after a delay that doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 30 * time.Second
+	// confirmTimeout and confirmRetryDelay bound and space the attempts of confirmSettings.
+	confirmTimeout    = 5 * time.Second
+	confirmRetryDelay = time.Second
 	// requestConcurrency bounds the requests of one subscription.
 	requestConcurrency = 8
 	// saveInterval bounds the events that are repeated after a crash.
@@ -37,9 +40,6 @@ const (
 
 var errNoBacklogSlot = errors.New("too many of the target's subscriptions hold a large batch")
 
-// confirmTimeout bounds how long a batch waits for the system bucket.
-const confirmTimeout = time.Second
-
 // worker delivers the events of one subscription.
 type worker struct {
 	service      *Service
@@ -50,6 +50,8 @@ type worker struct {
 	warnings     rate.Sometimes
 
 	bucket                              string
+	recreationCount                     uint32
+	delivered                           deliveredSet
 	cursor                              string
 	isLoaded, isDirty, holdsBacklogSlot bool
 	savedAt                             time.Time
@@ -115,7 +117,7 @@ func (w *worker) runWatch(ctx context.Context) error {
 	if root == nil {
 		return fmt.Errorf("the directory has no bucket with ID %s", w.subscription.bucketID)
 	}
-	if w.bucket = root.Name; !w.isLoaded {
+	if w.bucket, w.recreationCount = root.Name, root.Settings.Site.RecreationCount; !w.isLoaded {
 		if err := w.loadCursor(ctx); err != nil {
 			return err
 		}
@@ -180,15 +182,20 @@ func (w *worker) recordProgress(ctx context.Context, batch watch.Batch) {
 func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) error {
 	defer w.releaseBacklogSlot()
 	var records []eventRecord
+	var selected []*wire.Change
 	var oldest time.Time
 	for index := range changes {
 		change := &changes[index]
 		if change.Kind == wire.ChangeReset {
 			w.logger.Warn("a forced recovery makes a webhook repeat the last event of each key of a partition", "bucket", w.bucket)
+			w.delivered = deliveredSet{}
+		} else if w.delivered.containsEvent(change) {
+			continue
 		} else if ruleIndex := slices.IndexFunc(w.subscription.rules, func(rule Rule) bool { return rule.matchesChange(change) }); ruleIndex >= 0 {
-			records = append(records, newEventRecord(w.bucket, w.subscription.rules[ruleIndex].ID, change))
-			if modifiedAt := time.Unix(0, change.ModifiedAt); oldest.IsZero() || modifiedAt.Before(oldest) {
-				oldest = modifiedAt
+			records = append(records, newEventRecord(w.bucket, w.recreationCount, w.subscription.rules[ruleIndex].ID, change))
+			selected = append(selected, change)
+			if writtenAt := estimateWriteTime(change); oldest.IsZero() || writtenAt.Before(oldest) {
+				oldest = writtenAt
 			}
 		}
 	}
@@ -201,7 +208,7 @@ func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) erro
 		}
 	}
 	if len(records) > 0 {
-		if err := w.confirmSettings(ctx); err != nil {
+		if err := w.waitForSettings(ctx); err != nil {
 			return err
 		}
 	}
@@ -210,23 +217,50 @@ func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) erro
 	for body, recordCount := range encodeBodies(records) {
 		requests.Go(func() error { return w.postUntilAccepted(ctx, body, recordCount) })
 	}
-	return requests.Wait()
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	for _, change := range selected {
+		w.delivered.addEvent(change)
+	}
+	return nil
+}
+
+// estimateWriteTime returns the present for a write that has left the current version in place, because that keeps its ModifiedAt.
+func estimateWriteTime(change *wire.Change) time.Time {
+	if !change.CurrentSince.IsZero() {
+		return time.Now()
+	}
+	return time.Unix(0, change.ModifiedAt)
+}
+
+// waitForSettings repeats confirmSettings until the system bucket answers.
+func (w *worker) waitForSettings(ctx context.Context) error {
+	for {
+		err := w.confirmSettings(ctx)
+		if err == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		w.logFailure("webhook cannot confirm its rules and URL with the system bucket and will retry", err)
+		_ = clock.Sleep(ctx, clock.AddJitter(confirmRetryDelay)) // The next attempt tests ctx.
+	}
 }
 
 // confirmSettings brings the rules and the target that a quorum holds into this node's copy of the directory, so that no write
-// after their replacement is posted under them. It ends the worker if its rules were replaced. Deliveries outlast an outage of
-// the system bucket, so they use the copy as it is after confirmTimeout.
+// after their replacement is posted under them (R21). It ends the worker if its rules were replaced.
 func (w *worker) confirmSettings(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
 	known := w.subscription
 	record, err := w.service.buckets.Read(ctx, known.bucketID.String())
-	if err == nil && (record == nil || record.SubscriptionIDs[known.targetName] != known.id) {
+	if err != nil {
+		return err
+	} else if record == nil || record.SubscriptionIDs[known.targetName] != known.id {
 		w.cancel()
 		return context.Canceled
 	}
-	_, _ = w.service.targets.Read(ctx, known.targetName) // postUntilAccepted takes the result from the copy.
-	return nil
+	_, err = w.service.targets.Read(ctx, known.targetName) // postUntilAccepted takes the result from the copy.
+	return err
 }
 
 // postUntilAccepted looks the target up for each attempt, so that a new URL takes effect.

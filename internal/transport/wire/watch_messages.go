@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -69,7 +70,13 @@ func (k ChangeKind) String() string {
 type Change struct {
 	ListItem
 	Kind ChangeKind
+	// CurrentSince is object.VersionState.CurrentSince. An earlier release drops it and IsCopy, which it may.
+	CurrentSince object.Version
+	IsCopy       bool // The content has the PartCount of another object, from which a copy, an import or a restore has taken it.
 }
+
+// GetCurrentSince is object.Entry.GetCurrentSince.
+func (c *Change) GetCurrentSince() object.Version { return cmp.Or(c.CurrentSince, c.Version) }
 
 // NewChange returns the Change that has left entry.
 func NewChange(entry *object.Entry) Change {
@@ -77,6 +84,9 @@ func NewChange(entry *object.Entry) Change {
 	if entry.IsTombstone {
 		change.Kind = ChangeDelete
 	}
+	state := object.DecodeVersionState(entry.GetAttribute(object.VersionStateAttribute))
+	change.CurrentSince = state.CurrentSince
+	change.IsCopy = entry.PartCount > 0 && (entry.GetAttribute(object.UploadIDAttribute) == "" || !state.RestoredID.IsZero())
 	return change
 }
 

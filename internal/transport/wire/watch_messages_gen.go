@@ -14,14 +14,20 @@ const (
 // MarshalMsg implements msgp.Marshaler
 func (z *Change) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.ListItem.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ListItem")
 		return
 	}
 	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o, err = z.CurrentSince.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CurrentSince")
+		return
+	}
+	o = msgp.AppendBool(o, z.IsCopy)
 	return
 }
 
@@ -54,6 +60,22 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CurrentSince.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CurrentSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.IsCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -68,7 +90,7 @@ func (z *Change) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Change) Msgsize() (s int) {
-	s = 1 + z.ListItem.Msgsize() + msgp.Uint8Size
+	s = 1 + z.ListItem.Msgsize() + msgp.Uint8Size + z.CurrentSince.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -699,14 +721,11 @@ func (z *KeyState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Change.ListItem.MarshalMsg(o)
+	o, err = z.Change.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Change", "ListItem")
+		err = msgp.WrapError(err, "Change")
 		return
 	}
-	o = msgp.AppendUint8(o, uint8(z.Change.Kind))
 	o = msgp.AppendUint64(o, z.Sequence)
 	return
 }
@@ -720,40 +739,10 @@ func (z *KeyState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Change.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Change")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = z.Change.ListItem.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Change", "ListItem")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			{
-				var zb0003 uint8
-				zb0003, bts, err = msgp.ReadUint8Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Change", "Kind")
-					return
-				}
-				z.Change.Kind = ChangeKind(zb0003)
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -780,7 +769,7 @@ func (z *KeyState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyState) Msgsize() (s int) {
-	s = 1 + 1 + z.Change.ListItem.Msgsize() + msgp.Uint8Size + msgp.Uint64Size
+	s = 1 + z.Change.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -796,11 +785,14 @@ func (z *KeyStatesReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.States)))
 	for za0001 := range z.States {
-		o, err = z.States[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.States[za0001].Change.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "States", za0001)
+			err = msgp.WrapError(err, "States", za0001, "Change")
 			return
 		}
+		o = msgp.AppendUint64(o, z.States[za0001].Sequence)
 	}
 	return
 }
@@ -838,10 +830,36 @@ func (z *KeyStatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.States = make([]KeyState, zb0002)
 		}
 		for za0001 := range z.States {
-			bts, err = z.States[za0001].UnmarshalMsg(bts)
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "States", za0001)
 				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.States[za0001].Change.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0001, "Change")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.States[za0001].Sequence, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "States", za0001, "Sequence")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -863,7 +881,7 @@ func (z *KeyStatesReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *KeyStatesReply) Msgsize() (s int) {
 	s = 1 + z.Vote.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.States {
-		s += z.States[za0001].Msgsize()
+		s += 1 + z.States[za0001].Change.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
@@ -895,14 +913,11 @@ func (z *WatchReply) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Changes)))
 	for za0002 := range z.Changes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Changes[za0002].ListItem.MarshalMsg(o)
+		o, err = z.Changes[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Changes", za0002, "ListItem")
+			err = msgp.WrapError(err, "Changes", za0002)
 			return
 		}
-		o = msgp.AppendUint8(o, uint8(z.Changes[za0002].Kind))
 	}
 	o = msgp.AppendBool(o, z.IsComplete)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Waits)))
@@ -997,40 +1012,10 @@ func (z *WatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Changes = make([]Change, zb0003)
 		}
 		for za0002 := range z.Changes {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Changes[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Changes", za0002)
 				return
-			}
-			for zb0004 > 0 {
-				bts, err = z.Changes[za0002].ListItem.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Changes", za0002, "ListItem")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				{
-					var zb0005 uint8
-					zb0005, bts, err = msgp.ReadUint8Bytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Changes", za0002, "Kind")
-						return
-					}
-					z.Changes[za0002].Kind = ChangeKind(zb0005)
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1044,35 +1029,35 @@ func (z *WatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Waits")
 			return
 		}
-		if zb0006 > zfe2b591blimitArrays {
+		if zb0004 > zfe2b591blimitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Waits) >= int(zb0006) {
-			z.Waits = (z.Waits)[:zb0006]
+		if cap(z.Waits) >= int(zb0004) {
+			z.Waits = (z.Waits)[:zb0004]
 		} else {
-			z.Waits = make([]ChangeWait, zb0006)
+			z.Waits = make([]ChangeWait, zb0004)
 		}
 		for za0003 := range z.Waits {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Waits", za0003)
 				return
 			}
-			for zb0007 > 0 {
+			for zb0005 > 0 {
 				z.Waits[za0003].Address, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Waits", za0003, "Address")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Waits[za0003].ChangeCount, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1080,10 +1065,10 @@ func (z *WatchReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Waits", za0003, "ChangeCount")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -1115,7 +1100,7 @@ func (z *WatchReply) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Changes {
-		s += 1 + z.Changes[za0002].ListItem.Msgsize() + msgp.Uint8Size
+		s += z.Changes[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Waits {
