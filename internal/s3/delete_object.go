@@ -135,7 +135,8 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 				if target.version, target.failure = r.server.options.Dispatcher.FindVersion(r.ctx, r.bucket, target.Key, target.selector); target.failure == nil {
 					target.failure = r.checkVersionDelete(target.version, condition, r.checkKeyDelay)
 				}
-				if affectsEveryKey(target.failure) {
+				// A late request reads every version, so that its retry finds all their changes observed.
+				if affectsEveryKey(target.failure) && !mightUndoLaterRequest(target.failure) {
 					return target.failure
 				}
 			} else if err == nil && readCtx.Err() == nil {
@@ -154,7 +155,9 @@ func (r *request) probeForTargets(targets []*deleteTarget, isFirstRound bool) ([
 	}
 	versions := make([]any, len(tokens))
 	for index, token := range tokens {
-		if token.Token != nil {
+		if failure := targets[index].failure; mightUndoLaterRequest(failure) {
+			return nil, failure
+		} else if token.Token != nil {
 			versions[index] = token.ReadVersion
 		} else if version := targets[index].version; version != nil && !version.Entry.Version.IsZero() {
 			versions[index] = version.LastChange

@@ -3,6 +3,7 @@ package s3
 import (
 	"encoding/xml"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -190,6 +191,10 @@ func (r *request) deletesVersion(selector wire.VersionSelector) bool {
 	return !selector.ID.IsZero() || selector.IsNull && r.isVersioned(r.bucket)
 }
 
+// unknownChangeTime dates a change of tags or of an ACL. It follows every request, and is constant, so that
+// clockskew.Sources.MayFollow recognizes the change when the client retries.
+var unknownChangeTime = time.Unix(0, math.MaxInt64)
+
 // checkVersionDelete tests the conditional headers of a delete on found, a result of FindVersion. If the client may have written
 // found after it gave up this request, it also runs checkClient, such as checkKeyOverwrite. It is safe for concurrent use.
 func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCondition, checkClient func(key string, version object.Version, modifiedAt time.Time) error) error {
@@ -199,7 +204,7 @@ func (r *request) checkVersionDelete(found *dispatch.Object, condition writeCond
 	case !condition.acceptsVersion(&found.Entry):
 		return errPreconditionFailed
 	case found.LastChange != state.ID: // A change of tags or of the ACL leaves no time, so it may have followed the request.
-		return checkClient(found.Entry.Key, found.LastChange, r.server.options.Clock())
+		return checkClient(found.Entry.Key, found.LastChange, unknownChangeTime)
 	case state.IsNull:
 		return checkClient(found.Entry.Key, state.ID, time.Unix(0, state.CreatedAt))
 	}
