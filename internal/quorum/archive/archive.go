@@ -9,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -62,15 +63,18 @@ func (a Archive) removeUnadmittedRows(ctx context.Context, config *routing.Confi
 // ErrRowRemoved says that the current version cannot be archived under its ID, and needs wire.ReissueVersion.
 var ErrRowRemoved = wire.NewError(wire.CodeUnavailable, "the archive row of the current version has been removed")
 
-// isRowRemoved reports whether a forced recovery has kept the tombstone of the archive row of head's version, but has lost the
-// head that deleted that version.
-func (a Archive) isRowRemoved(ctx context.Context, config *routing.Config, head *object.Entry) (bool, error) {
+// readRecoveredRowVersion returns the Version of the archive row of head's version, if a forced recovery may have kept that row
+// and lost the heads that precede it, and otherwise zero. object.MaxVersion means that a lost head has deleted the version.
+func (a Archive) readRecoveredRowVersion(ctx context.Context, config *routing.Config, head *object.Entry) (object.Version, error) {
 	state := head.GetVersionState()
 	if !state.HasVersion() || state.ID.GetEpoch() >= config.Epoch {
-		return false, nil
+		return object.Version{}, nil
 	}
 	row, err := a.ReadItem(ctx, config, object.FormatArchiveKey(head.Key, state.ID), true)
-	return err == nil && row.Entry.Version == object.MaxVersion, err
+	if err != nil {
+		return object.Version{}, err
+	}
+	return row.Entry.Version, nil
 }
 
 // PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2). It may return ErrRowRemoved.
@@ -82,16 +86,21 @@ func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, key s
 		return a.ApplyPendingChange(ctx, config, head.Entry)
 	} else if head.IsDamaged {
 		return createDamageError(head.Entry.Key, &state)
-	} else if isRemoved, err := a.isRowRemoved(ctx, config, head.Entry); err != nil {
+	}
+	row := object.CreateArchiveRow(head.Entry)
+	if heldVersion, err := a.readRecoveredRowVersion(ctx, config, head.Entry); err != nil {
 		return err
-	} else if isRemoved {
+	} else if heldVersion == object.MaxVersion {
 		return ErrRowRemoved
+	} else if row.Version.IsBelow(heldVersion) {
+		// The held row has the tags of a lost head. The base of the next instance is above that, and below every later head.
+		row.Version = consensus.ComputeBase(consensus.ComputeSuccessor(config, key, head.Entry.Version))
 	}
 	var group errgroup.Group
 	if state.HasPendingChange() {
 		group.Go(func() error { return a.ApplyPendingChange(ctx, config, head.Entry) })
 	}
-	err := a.StoreItem(ctx, config, Item{Entry: object.CreateArchiveRow(head.Entry), Body: head.Body})
+	err := a.StoreItem(ctx, config, Item{Entry: row, Body: head.Body})
 	if pendingErr := group.Wait(); err == nil {
 		return pendingErr
 	}

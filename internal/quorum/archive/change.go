@@ -259,7 +259,7 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 // prepareReissue repeats the current version under a new ID, if its archive row has been removed.
 func (a Archive) prepareReissue(ctx context.Context, config *routing.Config, change Change) (Item, error) {
 	head := change.Head
-	if isRemoved, err := a.isRowRemoved(ctx, config, head.Entry); err != nil || !isRemoved {
+	if rowVersion, err := a.readRecoveredRowVersion(ctx, config, head.Entry); err != nil || rowVersion != object.MaxVersion {
 		return Item{}, err
 	} else if err := a.ApplyPendingChange(ctx, config, head.Entry); err != nil {
 		return Item{}, err

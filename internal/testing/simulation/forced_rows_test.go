@@ -9,6 +9,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // putUnrecordedVersion leaves its write out of the history, which would count one that a forced recovery gives up as lost.
@@ -80,4 +81,35 @@ func TestVersionThatForcedRecoveryHasLostStaysLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// c gets the row of its current version, as from the feed, but not the head that has tagged that version.
+func TestTagsThatForcedRecoveryHasLostStayLost(t *testing.T) {
+	runVersionScenario(t, func(s *scenario) {
+		id := s.putUnrecordedVersion("a")
+		selector := wire.VersionSelector{ID: id}
+		s.healCluster()
+		s.isolateMachines("c")
+		_, err := s.newClientVia(time.Second, "a").dispatcher.TagVersion(s.t.Context(), mainBucket, testKey, selector, "lost=yes", nil)
+		require.NoError(s.t, err)
+		s.putUnrecordedVersion("a")
+		row, err := s.getReplica("a").GetEntry(s.getConfig().Version, object.FormatArchiveKey(testKey, id))
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.getReplica("c").Apply(s.getConfig().Version, replica.Item{Entry: &row.Entry, Body: []byte("body")}))
+		s.recoverFromLastSource()
+
+		client := s.newClientVia(time.Second, "c").dispatcher
+		requireTags := func(expected string) {
+			found, err := client.GetVersion(s.t.Context(), mainBucket, testKey, selector, dispatch.GetOptions{})
+			require.NoError(s.t, err)
+			require.Equal(s.t, expected, found.Entry.GetAttribute(object.TagsAttribute))
+		}
+		requireTags("")
+		s.putUnrecordedVersion("c")
+		requireTags("")
+		_, err = client.TagVersion(s.t.Context(), mainBucket, testKey, selector, "later=yes", nil)
+		require.NoError(s.t, err)
+		s.putUnrecordedVersion("c")
+		requireTags("later=yes")
+	})
 }
