@@ -37,10 +37,10 @@ func TestLateRetryOfDeleteObjectsDeletesTaggedVersions(t *testing.T) {
 		require.NoError(t, err)
 		input.Delete.Objects = append(input.Delete.Objects, types.ObjectIdentifier{Key: &key, VersionId: tagged.VersionId})
 	}
-	// Each attempt has its own client address, so that the gateway does not take the delay for a slow clock.
-	_, err = client.DeleteObjects(t.Context(), input, delayRequests, createClientAddress())
+	// Each attempt has its own client and address, so that neither the SDK nor the gateway takes the delay for a wrong clock.
+	_, err = newSDKClient().DeleteObjects(t.Context(), input, delayRequests, createClientAddress())
 	require.ErrorContains(t, err, "might undo a later one")
-	retried, err := client.DeleteObjects(t.Context(), input, delayRequests, createClientAddress())
+	retried, err := newSDKClient().DeleteObjects(t.Context(), input, delayRequests, createClientAddress())
 	require.NoError(t, err)
 	require.Len(t, retried.Deleted, versionCount)
 }
