@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -77,6 +78,9 @@ func (s *Service) updateSettings(ctx context.Context, name string, scope setting
 		}
 		settings := current.Settings
 		update(&settings)
+		if s.options.Directory.GetClusterVersion() >= version.Cluster5 {
+			settings.HistoryStart = computeHistoryStart(&current.Settings, &settings, s.options.Clock())
+		}
 		return current.ChangeSettings(settings), nil // Proposed even if equal, because another change may be chosen and not installed yet.
 	})
 	if err != nil {

@@ -171,6 +171,7 @@ func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID,
 			successor.Settings.Policy = originSettings.Policy
 			successor.Settings.SetOwnership(originSettings.GetOwnership())
 			successor.Settings.Versioning = cmp.Or(originSettings.Versioning, current.Settings.Versioning)
+			s.adoptHistoryStart(&successor.Settings, originSettings)
 		}
 		return successor, nil
 	})

@@ -34,6 +34,7 @@ func (w *worker) adoptVersioning(ctx context.Context) error {
 	reconfigurer := w.service.options.Reconfigurer
 	root, err := reconfigurer.Propose(ctx, w.record.BucketID, func(current *routing.Config) (*routing.Config, error) {
 		settings := current.Settings
+		w.service.adoptHistoryStart(&settings, &origin.Settings)
 		if settings.Versioning = origin.Settings.Versioning; settings.Site.Role != routing.RoleStandby || settings == current.Settings {
 			return nil, nil
 		}

@@ -126,6 +126,9 @@ type Settings struct {
 	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public. See SetOwnership.
 	IgnoresObjectACLs bool
 	Quota             Quota
+	// HistoryStart is the time before which objects may have been replaced without versioning, or have expired by a lifecycle rule
+	// that has been removed since. It is 0 if no such change was made under version.Cluster5.
+	HistoryStart int64
 }
 
 // Quota limits the Usage of a bucket. A limit of 0 means none.

@@ -660,8 +660,8 @@ func (z *Quota) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt64(o, z.CreatedAt)
 	o = msgp.AppendBool(o, z.IsPublicRead)
 	o = msgp.AppendString(o, z.CORS)
@@ -682,6 +682,7 @@ func (z *Settings) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Quota")
 		return
 	}
+	o = msgp.AppendInt64(o, z.HistoryStart)
 	return
 }
 
@@ -794,6 +795,14 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.HistoryStart, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HistoryStart")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -808,7 +817,7 @@ func (z *Settings) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Settings) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle) + msgp.StringPrefixSize + len(z.Policy) + msgp.BoolSize + z.Quota.Msgsize()
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.CORS) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.CreatorKeyID) + msgp.Uint32Size + z.Site.Msgsize() + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Lifecycle) + msgp.StringPrefixSize + len(z.Policy) + msgp.BoolSize + z.Quota.Msgsize() + msgp.Int64Size
 	return
 }
 
