@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/restore"
@@ -31,11 +32,12 @@ type RestoreResult struct {
 
 // Restore makes the versions that were current at a time current again, by adding copies of them. It deletes no version,
 // and replaces no write that begins after it. It needs the admin right and enabled versioning. options may be nil.
+// It returns [ErrNotFound], once all other keys are done, if versions of that time may have been replaced or have expired.
 func (c *Client) Restore(ctx context.Context, bucket string, at time.Time, options *RestoreOptions) (RestoreResult, error) {
 	bound, release := c.bindContext(ctx)
 	defer release()
 	options = cmp.Or(options, &RestoreOptions{})
-	job := restore.Restore{Dispatcher: c.dispatcher, Bucket: bucket, Prefix: options.Prefix, At: at, StateVersion: options.ResumeID}
+	job := restore.Restore{Dispatcher: c.dispatcher, Bucket: bucket, Prefix: options.Prefix, At: at, ResumeID: options.ResumeID}
 	err := job.Check(bound)
 	if err == nil && !options.IsDryRun {
 		err = job.Start(bound, c.admin)
@@ -45,7 +47,7 @@ func (c *Client) Restore(ctx context.Context, bucket string, at time.Time, optio
 	}
 	var result RestoreResult
 	report := func(counts restore.Counts) {
-		result = RestoreResult{job.StateVersion, counts.RestoredCount, counts.DeletedCount, counts.KeptCount, counts.SkippedCount}
+		result = RestoreResult{job.GetID(), counts.RestoredCount, counts.DeletedCount, counts.KeptCount, counts.SkippedCount}
 		if options.OnProgress != nil {
 			options.OnProgress(result)
 		}
@@ -53,8 +55,11 @@ func (c *Client) Restore(ctx context.Context, bucket string, at time.Time, optio
 	report(restore.Counts{})
 	if options.IsDryRun {
 		_, err = job.Plan(bound, func(_ restore.Step, counts restore.Counts) error { report(counts); return nil })
-	} else if _, err = job.Run(bound, report); err != nil {
+	} else if _, err = job.Run(bound, report); err != nil && !errors.Is(err, restore.ErrIncomplete) {
 		err = wire.NewError(wire.CodeOutcomeUnknown, "some keys may have been restored: %v", err)
+	}
+	if errors.Is(err, restore.ErrIncomplete) {
+		err = wire.NewError(wire.CodeNotFound, "%v", err)
 	}
 	return result, wrapError(ctx, "restore", bucket, options.Prefix, err)
 }

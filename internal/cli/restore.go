@@ -20,7 +20,7 @@ func newRestoreCommand() *cobra.Command {
 	var isDryRun bool
 	var resumeID uint64
 	cmd := newObjectCommand("restore BUCKET[/PREFIX]", "Make the versions of an earlier time current again", func(cmd *cobra.Command, session *objectSession, _ []string) (err error) {
-		job := &restore.Restore{Dispatcher: session.Dispatcher, Bucket: session.bucket, Prefix: session.key, StateVersion: resumeID}
+		job := &restore.Restore{Dispatcher: session.Dispatcher, Bucket: session.bucket, Prefix: session.key, ResumeID: resumeID}
 		if job.At, err = parsePastTime(at, time.Now()); err != nil {
 			return fmt.Errorf("--at %q: %w", at, err)
 		} else if _, isAbsolute := parseAbsoluteTime(at, time.Local); resumeID != 0 && !isAbsolute {
@@ -77,7 +77,7 @@ func printRestorePlan(cmd *cobra.Command, job *restore.Restore) error {
 }
 
 func runRestore(cmd *cobra.Command, job *restore.Restore) error {
-	resumeFlags := fmt.Sprintf("--at %s --resume %d", job.At.UTC().Format(time.RFC3339Nano), job.StateVersion)
+	resumeFlags := fmt.Sprintf("--at %s --resume %d", job.At.UTC().Format(time.RFC3339Nano), job.GetID())
 	printNote(cmd, "if this restore is interrupted, run it again with %s", resumeFlags)
 	bar := newProgressBar(cmd, -1, "restoring", false)
 	ctx, cancel := context.WithCancel(cmd.Context())
@@ -92,7 +92,9 @@ func runRestore(cmd *cobra.Command, job *restore.Restore) error {
 	counts, err := job.Run(ctx, func(restore.Counts) { _ = bar.Add(1) }) // Drawing errors do not concern the work.
 	cancel()
 	counting.Wait()
-	if _ = bar.Finish(); err != nil {
+	if _ = bar.Finish(); errors.Is(err, restore.ErrIncomplete) {
+		return fmt.Errorf("%w; restored %d keys, deleted %d, kept %d and skipped %d", err, counts.RestoredCount, counts.DeletedCount, counts.KeptCount, counts.SkippedCount)
+	} else if err != nil {
 		return fmt.Errorf("%w; %d keys are done; continue with %s", err, counts.CountKeys(), resumeFlags)
 	}
 	return printConfirmation(cmd, counts, "restored %d keys to %s, deleted %d, kept %d, and skipped %d that were written meanwhile",

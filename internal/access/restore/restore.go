@@ -2,6 +2,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -32,6 +33,7 @@ const (
 	ActionRestore Action = "restore" // It gets a copy of its version of the time.
 	ActionDelete  Action = "delete"  // It had no object at the time, and gets a delete marker.
 	ActionSkip    Action = "skip"    // It has been written since the restore began.
+	ActionUnknown Action = "unknown" // Its version of the time may be gone, so it stays as it is.
 )
 
 // Step is the action on one key.
@@ -48,6 +50,7 @@ type Counts struct {
 	DeletedCount  int64 `json:"deleted"`
 	KeptCount     int64 `json:"kept"`
 	SkippedCount  int64 `json:"skipped"`
+	UnknownCount  int64 `json:"unknown,omitempty"`
 }
 
 func (c *Counts) addKey(action Action) {
@@ -60,12 +63,14 @@ func (c *Counts) addKey(action Action) {
 		c.KeptCount++
 	case ActionSkip:
 		c.SkippedCount++
+	case ActionUnknown:
+		c.UnknownCount++
 	}
 }
 
 // CountKeys returns the sum of the counts.
 func (c *Counts) CountKeys() int64 {
-	return c.RestoredCount + c.DeletedCount + c.KeptCount + c.SkippedCount
+	return c.RestoredCount + c.DeletedCount + c.KeptCount + c.SkippedCount + c.UnknownCount
 }
 
 // Restore describes one restore. Any number of runs may share it, one after another or at the same time.
@@ -73,8 +78,10 @@ type Restore struct {
 	Dispatcher     *dispatch.Dispatcher
 	Bucket, Prefix string
 	At             time.Time
-	// StateVersion is the result of adminapi.Client.StartRestore. Only Plan accepts 0.
+	ResumeID       uint64 // The result of GetID in an earlier run, or 0.
+	// StateVersion is set by Check from ResumeID, or by Start. Only Plan accepts 0.
 	StateVersion uint64
+	bucketTag    uint64
 }
 
 // Check returns an error unless the restore can run.
@@ -88,56 +95,47 @@ func (r *Restore) Check(ctx context.Context) error {
 		return err
 	case config.Settings.Versioning != routing.VersioningEnabled:
 		return wire.NewError(wire.CodeInvalid, "a restore needs versioning, which is %s in bucket %s", config.Settings.Versioning, r.Bucket)
-	case r.StateVersion > config.StateVersion:
-		return wire.NewError(wire.CodeInvalid, "restore %d of bucket %s has never been started", r.StateVersion, r.Bucket)
 	}
-	return nil
+	return r.resolveID(config)
 }
 
-// Plan calls visit, until it fails, with the step of each key in order and the counts up to it. It changes nothing.
+// Plan calls visit, until it fails, with the step of each key in order and the counts up to it. It changes nothing. After the
+// last key it may return ErrIncomplete.
 func (r *Restore) Plan(ctx context.Context, visit func(Step, Counts) error) (counts Counts, err error) {
 	config, err := r.Dispatcher.GetState(ctx, r.Bucket)
 	if err != nil {
 		return counts, err
 	}
-	var head wire.ListItem // Of the key whose version of the time has not been found yet, or zero.
-	finishKey := func(found *object.VersionState) error {
-		if !head.IsVersion() {
-			return nil
-		}
-		step := r.createStep(config, &head, found)
-		head = wire.ListItem{}
-		counts.addKey(step.Action)
-		return visit(step, counts)
-	}
-	for item, err := range r.Dispatcher.IterateVersions(ctx, r.Bucket, dispatch.ListOptions{Prefix: r.Prefix, Limit: pageSize}) {
-		if err == nil && item.Key != head.Key {
-			err = finishKey(new(object.VersionState))
-		}
-		if item.IsLatest {
-			head = item
-		}
-		if err == nil && item.VersionState.CreatedAt <= r.At.UnixNano() {
-			err = finishKey(item.VersionState)
-		}
+	getHistoryStart, firstUnknownKey := createHistoryClock(&config.Settings, r.Prefix), ""
+	for history, err := range r.iterateHistories(ctx) {
 		if err != nil {
 			return counts, err
 		}
+		step := r.createStep(config, history, getHistoryStart())
+		if step.Action == ActionUnknown {
+			firstUnknownKey = cmp.Or(firstUnknownKey, step.Key)
+		}
+		counts.addKey(step.Action)
+		if err := visit(step, counts); err != nil {
+			return counts, err
+		}
 	}
-	err = finishKey(new(object.VersionState))
-	return counts, err
+	return counts, r.checkCompleteness(getHistoryStart(), counts.UnknownCount, firstUnknownKey)
 }
 
-// createStep returns the step of head's key, whose version at the time was found, or the zero state.
-func (r *Restore) createStep(config *routing.Config, head *wire.ListItem, found *object.VersionState) Step {
-	step := Step{Key: head.Key, Action: ActionDelete}
-	if found.HasVersion() && !found.IsMarker {
-		step.Action, step.id, step.VersionID = ActionRestore, found.ID, found.FormatID(head.Key)
+func (r *Restore) createStep(config *routing.Config, history *keyHistory, historyStart time.Time) Step {
+	head, step := history.head.VersionState, Step{Key: history.head.Key, Action: ActionDelete}
+	isUnknown := history.hasGap() && (history.hasLaterNull || r.At.Before(historyStart))
+	if found := history.found.VersionState; !isUnknown && history.found.IsVersion() && !found.IsMarker {
+		step.Action, step.id, step.VersionID = ActionRestore, found.ID, found.FormatID(step.Key)
 	}
-	if head.VersionState.HasContentOf(step.id) {
+	switch {
+	case !isUnknown && head.HasContentOf(step.id):
 		step.Action = ActionKeep
-	} else if r.StateVersion != 0 && head.VersionState.IsWrittenSince(uint64(config.GetBucketID()), r.StateVersion) {
+	case r.StateVersion != 0 && head.IsWrittenSince(uint64(config.GetBucketID()), r.StateVersion):
 		step.Action = ActionSkip
+	case isUnknown:
+		step.Action = ActionUnknown
 	}
 	return step
 }
@@ -183,19 +181,27 @@ func (r *Restore) Run(ctx context.Context, onProgress func(Counts)) (counts Coun
 
 // executeStep returns step with the action that it has had.
 func (r *Restore) executeStep(ctx context.Context, step Step) (Step, error) {
-	if step.Action == ActionKeep || step.Action == ActionSkip {
+	if step.Action != ActionRestore && step.Action != ActionDelete {
 		return step, nil
 	}
-	for attempt := 1; ; attempt++ {
-		reply, err := r.Dispatcher.ChangeVersion(ctx, r.Bucket,
+	reply, err := retryCall(ctx, func() (wire.ChangeVersionReply, error) {
+		return r.Dispatcher.ChangeVersion(ctx, r.Bucket,
 			wire.ChangeVersionRequest{Key: step.Key, ID: step.id, Action: wire.RestoreVersion, StateVersion: r.StateVersion})
-		if reply.IsSkipped {
-			step.Action = ActionSkip
-		}
+	})
+	if reply.IsSkipped {
+		step.Action = ActionSkip
+	}
+	return step, err
+}
+
+// retryCall runs call up to attemptCount times, while its error is transient.
+func retryCall[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
+	for attempt := 1; ; attempt++ {
+		result, err := call()
 		code := wire.GetCode(err)
 		if code != wire.CodeOutcomeUnknown && code != wire.CodeUnavailable && code != wire.CodeOverloaded || attempt == attemptCount ||
 			clock.Sleep(ctx, clock.ComputeBackoff(attempt, 100*time.Millisecond, 2*time.Second)) != nil {
-			return step, err
+			return result, err
 		}
 	}
 }
