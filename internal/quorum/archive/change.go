@@ -16,6 +16,8 @@ type Change struct {
 	Token   wire.Token // For the successor of Head.
 	// CheckSpace fails unless a quorum has space for a write of kind.
 	CheckSpace func(kind wire.WriteKind) error
+	// CheckQuota fails unless the bucket's quota allows another version with the content of added.
+	CheckQuota func(added *object.Entry) error
 }
 
 // PrepareChange returns the head that makes the change, once it may be proposed (A2). The result has no Entry if the key
@@ -237,8 +239,12 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	}
 	source := Item{Entry: &object.Entry{IsTombstone: true}}
 	if !request.ID.IsZero() {
-		if source, err = a.findVersion(ctx, config, head, request.ID, false); err != nil || source.Entry == nil {
-			return Item{}, err == nil, err
+		if source, err = a.findVersion(ctx, config, head, request.ID, false); err != nil {
+			return Item{}, false, err
+		} else if source.Entry == nil {
+			return Item{}, false, wire.NewError(wire.CodePreconditionFailed, "the version to restore has been deleted since key %q was listed", request.Key)
+		} else if err := change.CheckQuota(source.Entry); err != nil {
+			return Item{}, false, err
 		}
 	}
 	state := object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, false, config.StateVersion)
@@ -280,8 +286,9 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 	head.Version, head.WriterID, head.ModifiedAt = c.Token.Version, c.Token.WriterID, modifiedAt
 	if config.Settings.IsVersioned() || state.HasVersion() { // Otherwise it is an ordinary tombstone.
 		state.BucketID, state.StateVersion = uint64(config.GetBucketID()), config.StateVersion
-		if c.Request.Action == wire.ExpireVersion || c.Request.Action == wire.ReissueVersion { // It is no write that a restore must preserve, and it hides none.
-			base := c.Head.Entry.GetVersionState()
+		base := c.Head.Entry.GetVersionState()
+		keepsCurrent := state.ID == base.ID && (state.IsRemoval || !state.RetaggedID.IsZero())
+		if keepsCurrent || c.Request.Action == wire.ExpireVersion || c.Request.Action == wire.ReissueVersion { // It is no write that a restore must preserve, and it hides none.
 			state.BucketID, state.StateVersion = base.BucketID, base.StateVersion
 		}
 		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, state.Encode())

@@ -181,6 +181,9 @@ func (c *Coordinator) prepareChange(ctx context.Context, config *routing.Config,
 		return next, false, wire.NewError(wire.CodeConflict, "a write of key %q has priority", request.Key)
 	}
 	return c.getArchive().PrepareChange(ctx, config, archive.Change{Request: request, Head: found.getItem(), Token: token,
+		CheckQuota: func(added *object.Entry) error {
+			return c.checkQuota(ctx, config, &wire.TokenRequest{Key: request.Key, Write: wire.GetContentKind(added), Size: added.Size}, found.entry)
+		},
 		CheckSpace: func(kind wire.WriteKind) error { return c.checkFreeSpace(ctx, config, request.Key, kind) }})
 }
 
