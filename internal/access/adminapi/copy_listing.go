@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -22,15 +23,17 @@ const (
 	inspectConcurrency = 16
 )
 
-// copyCursor iterates over the live keys of one copy.
+// copyCursor iterates over the rows of one copy.
 type copyCursor struct {
 	VerifiedCopy
 	address  string
 	interval routing.Interval
 	request  wire.InspectRequest // Of the next page.
 	rows     []wire.Row
-	isEnd    bool
-	hasSplit bool // The copy no longer holds all of interval.
+	// nextPrefixes are the hidden namespaces whose live rows follow those of request, in ascending order.
+	nextPrefixes []string
+	isEnd        bool
+	hasSplit     bool // The copy no longer holds all of interval.
 }
 
 func newCopyCursor(partition *Config, source *Source, prefix string) *copyCursor {
@@ -104,15 +107,21 @@ func (c *Client) fillCursors(ctx context.Context, cursors []*copyCursor) error {
 
 func (c *copyCursor) needsPage() bool { return len(c.rows) == 0 && !c.isEnd }
 
+func (c *copyCursor) recordError(err error) { c.Error, c.isEnd, c.rows = err.Error(), true, nil }
+
 func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 	for cursor.needsPage() {
 		reply, err := c.listCopy(ctx, cursor, cursor.request)
 		if err != nil {
-			cursor.Error, cursor.isEnd = err.Error(), true
+			cursor.recordError(err)
 			return err
 		}
 		if cursor.isEnd = !reply.IsTruncated; len(reply.Rows) > 0 {
 			cursor.request.StartAfter = reply.Rows[len(reply.Rows)-1].Key
+		}
+		if cursor.isEnd && len(cursor.nextPrefixes) > 0 {
+			cursor.request.Prefix, cursor.request.IncludeTombstones = cursor.nextPrefixes[0], false
+			cursor.nextPrefixes, cursor.isEnd = cursor.nextPrefixes[1:], false
 		}
 		if end := reply.Config.Interval.End; end != "" && cursor.interval.Contains(end) {
 			cursor.hasSplit = true
@@ -123,9 +132,15 @@ func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 	return nil
 }
 
+// copyPage is a reply to wire.MethodInspect with its body.
+type copyPage struct {
+	wire.InspectReply
+	body []byte
+}
+
 // listCopy reads one page of one copy, and retries while the node is overloaded or lacks the partition, which exists
 // as soon as a quorum has installed it.
-func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.InspectRequest) (*wire.InspectReply, error) {
+func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.InspectRequest) (*copyPage, error) {
 	for attempt, startedAt := 0, time.Now(); ; attempt++ {
 		reply := new(wire.InspectReply)
 		response, err := wire.Call(ctx, c.transport, cursor.address,
@@ -146,7 +161,7 @@ func (c *Client) listCopy(ctx context.Context, cursor *copyCursor, request wire.
 		case reply.IsTruncated && len(reply.Rows) == 0:
 			return nil, fmt.Errorf("node %s returned a truncated page without rows", reply.NodeID)
 		default:
-			return reply, nil
+			return &copyPage{InspectReply: *reply, body: response.Body}, nil
 		}
 	}
 }
@@ -166,8 +181,10 @@ func takeSmallestKey(cursors []*copyCursor) (key string, rows []*wire.Row) {
 	for index, cursor := range cursors {
 		if len(cursor.rows) > 0 && cursor.rows[0].Key == key {
 			rows[index], cursor.rows = &cursor.rows[0], cursor.rows[1:]
-			cursor.ObjectCount++
-			cursor.ByteCount += rows[index].Size
+			if !rows[index].IsTombstone && !object.IsHiddenKey(key) {
+				cursor.ObjectCount++
+				cursor.ByteCount += rows[index].Size
+			}
 		}
 	}
 	return key, rows

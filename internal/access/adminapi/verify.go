@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -49,10 +51,12 @@ type Difference struct {
 	Key    string                    `json:"key"`
 	Copies map[routing.NodeID]string `json:"copies"` // What each copy holds.
 
-	rows []*wire.Row // By cursor; nil where the key was absent.
+	entryKey string      // Key, or the hidden key that belongs to it.
+	rows     []*wire.Row // By cursor; nil where the key was absent.
 }
 
 // VerifyBucket lists each source of each partition's old set separately and compares keys, versions, sizes and checksums.
+// That covers objects, deleted keys and the entries of object.VerifiedNamespaces.
 // The incoming source of a running move is left out, but not those of a forced recovery.
 // onProgress, which may be nil, receives the number of keys compared
 // and an estimate of the total.
@@ -142,7 +146,9 @@ func (c *Client) verifyPartition(ctx context.Context, partition *Config, addProg
 		sources = partition.Sources
 	}
 	for _, source := range sources {
-		cursors = append(cursors, newCopyCursor(partition, &source, ""))
+		cursor := newCopyCursor(partition, &source, "")
+		cursor.request.IncludeTombstones, cursor.nextPrefixes = true, object.VerifiedNamespaces // A current delete marker is a tombstone.
+		cursors = append(cursors, cursor)
 	}
 	result := &Verification{PartitionCount: 1}
 	var suspects []Difference
@@ -160,7 +166,11 @@ func (c *Client) verifyPartition(ctx context.Context, partition *Config, addProg
 		if keyCount++; keyCount%copyPageSize == 0 {
 			addProgress(copyPageSize)
 		}
-		if difference := compareRows(key, cursors, rows); difference != nil {
+		if strings.HasPrefix(key, object.HistoryPrefix) {
+			if difference := c.compareHistoryRows(ctx, key, cursors, rows); difference != nil {
+				result.addDifferences(1, []Difference{*difference})
+			}
+		} else if difference := compareRows(key, cursors, rows); difference != nil {
 			if suspects = append(suspects, *difference); len(suspects) == maxDifferenceCount {
 				c.addLastingDifferences(ctx, result, partition.PartitionID, suspects, cursors)
 				suspects = nil
@@ -196,10 +206,11 @@ func compareRows(key string, cursors []*copyCursor, rows []*wire.Row) *Differenc
 	if isEqual {
 		return nil
 	}
-	difference := &Difference{Key: key, Copies: map[routing.NodeID]string{}, rows: rows}
+	objectKey, _ := object.GetObjectKey(key)
+	difference := &Difference{Key: objectKey, Copies: map[routing.NodeID]string{}, entryKey: key, rows: rows}
 	for index, row := range rows {
 		if cursors[index].Error == "" {
-			difference.Copies[cursors[index].NodeID] = describeRow(row)
+			difference.Copies[cursors[index].NodeID] = namespaceLabels[key[:min(len(key), object.NamespaceLength)]] + describeRow(row)
 		}
 	}
 	return difference
@@ -212,10 +223,15 @@ func isSameRow(partitionID routing.PartitionID, left, right *wire.Row) bool {
 	return left.HasSameContent(partitionID, right) && !left.IsDamaged && !right.IsDamaged
 }
 
+// namespaceLabels precede the descriptions of hidden rows.
+var namespaceLabels = map[string]string{object.PartPrefix: "part of an upload: ", object.UploadPrefix: "upload: ", object.ArchivePrefix: "noncurrent version: "}
+
 func describeRow(row *wire.Row) string {
 	switch {
 	case row == nil:
 		return "absent"
+	case row.IsTombstone:
+		return fmt.Sprintf("version %s, deleted", row.Version)
 	case row.IsDamaged:
 		return fmt.Sprintf("version %s, damaged", row.Version)
 	}
@@ -225,7 +241,7 @@ func describeRow(row *wire.Row) string {
 // isSettled reads a differing key from the copies again, in parallel, and reports whether they now agree, or have all
 // reached the newest state of the first read. A key that is overwritten continuously may never agree at one instant.
 func (c *Client) isSettled(ctx context.Context, partitionID routing.PartitionID, difference *Difference, cursors []*copyCursor) bool {
-	key := difference.Key
+	key := difference.entryKey
 	rows, errs := make([]*wire.Row, len(cursors)), make([]error, len(cursors))
 	var group sync.WaitGroup
 	for index, cursor := range cursors {
@@ -233,7 +249,7 @@ func (c *Client) isSettled(ctx context.Context, partitionID routing.PartitionID,
 			continue
 		}
 		group.Go(func() {
-			reply, err := c.listCopy(ctx, cursor, wire.InspectRequest{PartitionID: partitionID, Prefix: key, Limit: 1})
+			reply, err := c.listCopy(ctx, cursor, wire.InspectRequest{PartitionID: partitionID, Prefix: key, Limit: 1, IncludeTombstones: !object.IsHiddenKey(key)})
 			if errs[index] = err; err == nil && len(reply.Rows) > 0 && reply.Rows[0].Key == key {
 				rows[index] = &reply.Rows[0]
 			}

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
@@ -121,7 +123,8 @@ func (n *Node) LookupAccessKey(accessKey string) (*directory.AccessKey, error) {
 	return n.Directory.LookupOperatorKey(ctx, accessKey)
 }
 
-// serveInspect reports this node's own copy of a bucket to a principal that may read it.
+// serveInspect reports this node's own copy of a bucket to a principal that may read it. If the prefix is the key of an entry of the
+// config history, the reply's body is that config.
 func (n *Node) serveInspect(ctx context.Context, call *rpc.Call, request *wire.InspectRequest) (wire.Reply, error) {
 	local, err := n.Replicas.FindReplica(request.PartitionID)
 	if err != nil {
@@ -129,7 +132,8 @@ func (n *Node) serveInspect(ctx context.Context, call *rpc.Call, request *wire.I
 	}
 	if !call.Principal.IsPeer {
 		right := directory.RightRead
-		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
+		isVerified := slices.Contains(object.VerifiedNamespaces, request.Prefix[:min(len(request.Prefix), object.NamespaceLength)])
+		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) && !isVerified {
 			right = directory.RightAdmin
 		}
 		if key, err := n.Directory.LookupOperatorKey(ctx, call.Principal.AccessKey); err != nil {
@@ -139,5 +143,9 @@ func (n *Node) serveInspect(ctx context.Context, call *rpc.Call, request *wire.I
 		}
 	}
 	reply, err := local.Inspect(request)
+	if err == nil && strings.HasPrefix(request.Prefix, object.HistoryPrefix) && len(reply.Rows) == 1 && reply.Rows[0].Key == request.Prefix {
+		_, encodedConfig, err := n.Store.ReadEntry(local.GetSourceID(), request.Prefix, object.Range{})
+		return wire.Reply{Message: reply, Body: encodedConfig}, err
+	}
 	return wire.Reply{Message: reply}, err
 }
