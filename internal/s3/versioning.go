@@ -35,7 +35,7 @@ func (r *request) putBucketVersioning() error {
 		Status    string
 		MFADelete string `xml:"MfaDelete"`
 	}
-	if err := r.readXML(maxSettingsXMLSize, &input); err != nil {
+	if err := r.readExactXML(maxSettingsXMLSize, &input); err != nil {
 		return err
 	}
 	if input.MFADelete != "" && input.MFADelete != "Disabled" {
