@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -97,8 +98,10 @@ func (f *File) Validate() error {
 	return nil
 }
 
-// Save replaces the file at path atomically, with mode 0600.
-func (f *File) Save(path string) error {
+// Save replaces the file at path atomically and durably, with mode 0600.
+func (f *File) Save(path string) error { return f.saveFile(path, syncDirectory) }
+
+func (f *File) saveFile(path string, syncDirectory func(directory string) error) error {
 	content, err := json.MarshalIndent(f, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode cluster file: %w", err)
@@ -110,10 +113,37 @@ func (f *File) Save(path string) error {
 	if err == nil {
 		defer func() { _ = pending.Cleanup() }() // It does nothing after the replacement.
 		if _, err = pending.Write(append(content, '\n')); err == nil {
-			return pending.CloseAtomicallyReplace()
+			err = pending.CloseAtomicallyReplace()
 		}
 	}
-	return fmt.Errorf("write cluster file %s: %w", path, err)
+	if err == nil {
+		err = syncAncestors(path, syncDirectory)
+	}
+	if err != nil {
+		return fmt.Errorf("write cluster file %s: %w", path, err)
+	}
+	return nil
+}
+
+// syncAncestors syncs every directory above path, because the caller may have just created them.
+func syncAncestors(path string, syncDirectory func(directory string) error) error {
+	path, err := filepath.Abs(path)
+	for ; err == nil && path != filepath.Dir(path); path = filepath.Dir(path) {
+		err = syncDirectory(filepath.Dir(path))
+	}
+	return err
+}
+
+// syncDirectory skips a directory that is not readable, or whose file system has no such operation.
+func syncDirectory(directory string) error {
+	file, err := os.Open(directory)
+	if err == nil {
+		err = errors.Join(file.Sync(), file.Close())
+	}
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
 
 // ListAddresses returns the address of each node.
