@@ -68,7 +68,9 @@ func putObject(cmd *cobra.Command, session *objectSession, body io.Reader, size 
 		entry, inline, err = session.UploadBody(cmd.Context(), session.bucket, session.key, io.TeeReader(body, progressWriter{bar}), size)
 		return err
 	})
-	_ = bar.Finish()
+	if _ = bar.Finish(); err == nil {
+		err = confirmEndOfInput(cmd.Context(), body)
+	}
 	if err != nil {
 		return err
 	}

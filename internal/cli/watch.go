@@ -36,7 +36,11 @@ func newWatchCommand() *cobra.Command {
 	var cursorPath string
 	var shouldExit bool
 	cmd := newObjectCommand("watch BUCKET[/PREFIX]", "Print the puts and deletes of keys as they happen", func(cmd *cobra.Command, session *objectSession, _ []string) error {
-		if cursorPath != "" {
+		if flags := cmd.Flags(); flags.Changed("cursor") && options.Cursor == "" && !options.IsFromBeginning {
+			return errors.New("--cursor is empty; omit it to begin now, or add --from-beginning")
+		} else if flags.Changed("cursor-file") && cursorPath == "" {
+			return errors.New("--cursor-file is empty, expected a path")
+		} else if cursorPath != "" {
 			saved, err := os.ReadFile(cursorPath)
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
