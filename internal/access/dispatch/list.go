@@ -28,9 +28,10 @@ const (
 type ListOptions struct {
 	Prefix, Delimiter, StartAfter string
 	Limit                         int
-	// IncludeVersions and AfterVersion are as in wire.ListRequest.
-	IncludeVersions bool
-	AfterVersion    object.Version
+	// IncludeVersions, AfterVersion and MarksArchivedHeads are as in wire.ListRequest.
+	IncludeVersions    bool
+	AfterVersion       object.Version
+	MarksArchivedHeads bool
 	// Partition selects the partition whose own hidden keys, such as its config history, are listed. The default is the root.
 	Partition *routing.Config
 }
@@ -39,7 +40,7 @@ type ListOptions struct {
 func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
 	limit := min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)
 	request := wire.ListRequest{Prefix: options.Prefix, Delimiter: options.Delimiter, StartAfter: options.StartAfter, Limit: limit,
-		IncludeVersions: options.IncludeVersions, AfterVersion: options.AfterVersion}
+		IncludeVersions: options.IncludeVersions, AfterVersion: options.AfterVersion, MarksArchivedHeads: options.MarksArchivedHeads}
 	var readAhead listReadAhead
 	defer readAhead.cancelRequests()
 	for items, pageCount := []wire.ListItem(nil), 1; ; pageCount++ {

@@ -50,7 +50,7 @@ func (h *keyHistory) hasGap() bool {
 func (r *Restore) iterateHistories(ctx context.Context) iter.Seq2[*keyHistory, error] {
 	return func(yield func(*keyHistory, error) bool) {
 		var history *keyHistory
-		for options := (dispatch.ListOptions{Prefix: r.Prefix, Limit: pageSize, IncludeVersions: true}); ; {
+		for options := (dispatch.ListOptions{Prefix: r.Prefix, Limit: pageSize, IncludeVersions: true, MarksArchivedHeads: true}); ; {
 			page, err := retryCall(ctx, func() (*wire.ListReply, error) { return r.Dispatcher.List(ctx, r.Bucket, options) })
 			if err != nil {
 				yield(nil, err)

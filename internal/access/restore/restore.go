@@ -42,6 +42,8 @@ type Step struct {
 	Action    Action `json:"action"`
 	VersionID string `json:"version_id,omitempty"` // Of the object that the key had at the time.
 	id        object.Version
+	// openHead is the Version of a kept head that an interrupted write from before the restore may still replace, or zero.
+	openHead object.Version
 }
 
 // Counts are the keys by their actions.
@@ -129,10 +131,12 @@ func (r *Restore) createStep(config *routing.Config, history *keyHistory, histor
 	if found := history.found.VersionState; !isUnknown && history.found.IsVersion() && !found.IsMarker {
 		step.Action, step.id, step.VersionID = ActionRestore, found.ID, found.FormatID(step.Key)
 	}
-	switch {
+	switch isWrittenSince := r.StateVersion != 0 && head.IsWrittenSince(uint64(config.GetBucketID()), r.StateVersion); {
 	case !isUnknown && head.HasContentOf(step.id):
-		step.Action = ActionKeep
-	case r.StateVersion != 0 && head.IsWrittenSince(uint64(config.GetBucketID()), r.StateVersion):
+		if step.Action = ActionKeep; history.head.IsArchived && !isWrittenSince {
+			step.openHead = history.head.Version
+		}
+	case isWrittenSince:
 		step.Action = ActionSkip
 	case isUnknown:
 		step.Action = ActionUnknown
@@ -181,12 +185,12 @@ func (r *Restore) Run(ctx context.Context, onProgress func(Counts)) (counts Coun
 
 // executeStep returns step with the action that it has had.
 func (r *Restore) executeStep(ctx context.Context, step Step) (Step, error) {
-	if step.Action != ActionRestore && step.Action != ActionDelete {
+	if step.Action != ActionRestore && step.Action != ActionDelete && step.openHead.IsZero() {
 		return step, nil
 	}
 	reply, err := retryCall(ctx, func() (wire.ChangeVersionReply, error) {
 		return r.Dispatcher.ChangeVersion(ctx, r.Bucket,
-			wire.ChangeVersionRequest{Key: step.Key, ID: step.id, Action: wire.RestoreVersion, StateVersion: r.StateVersion})
+			wire.ChangeVersionRequest{Key: step.Key, ID: step.id, Action: wire.RestoreVersion, StateVersion: r.StateVersion, HeadVersion: step.openHead})
 	})
 	if reply.IsSkipped {
 		step.Action = ActionSkip

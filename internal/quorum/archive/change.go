@@ -224,7 +224,7 @@ func (a Archive) prepareAttribute(ctx context.Context, config *routing.Config, c
 	return change.createHead(config, head, next, head.Entry.GetReportedTime())
 }
 
-// prepareRestore adds a copy of a noncurrent version, or a delete marker.
+// prepareRestore adds a copy of a noncurrent version, or a delete marker, unless the key has that content.
 func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, change Change) (next Item, isSkipped bool, err error) {
 	head, request := change.Head, change.Request
 	switch state := head.Entry.GetVersionState(); {
@@ -233,7 +233,13 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	case request.StateVersion > config.StateVersion:
 		return Item{}, false, wire.NewError(wire.CodeInvalid, "restore %d of bucket %s has never been started", request.StateVersion, config.Name)
 	case state.HasContentOf(request.ID):
-		return Item{}, false, nil
+		// A head that repeats the version closes the instance of an interrupted write (R7).
+		if state.HasVersion() && head.Entry.Version == request.HeadVersion {
+			if err = a.ApplyPendingChange(ctx, config, head.Entry); err == nil {
+				next, err = a.createRemovalHead(ctx, config, change, object.Version{})
+			}
+		}
+		return next, false, err
 	case state.IsWrittenSince(uint64(config.GetBucketID()), request.StateVersion):
 		return Item{}, true, nil
 	}

@@ -20,7 +20,7 @@ const (
 func (a Archive) ListVersions(ctx context.Context, config *routing.Config, request *wire.ListRequest) (*wire.ListReply, error) {
 	from := request.ComputeRoutingKey(config.Interval)
 	config = config.SelectQuorums(from)
-	page, key := versionPage{limit: request.Limit}, request.StartAfter
+	page, key := versionPage{limit: request.Limit, marksArchivedHeads: request.MarksArchivedHeads}, request.StartAfter
 	if _, isGrouped := request.GetCommonPrefix(key); !request.AfterVersion.IsZero() && !isGrouped && key != "" &&
 		strings.HasPrefix(key, request.Prefix) && config.GetIntervalFrom(from).ContainsKey(key) {
 		head, err := a.ReadItem(ctx, config, key, true)
@@ -61,9 +61,10 @@ func (a Archive) ListVersions(ctx context.Context, config *routing.Config, reque
 }
 
 type versionPage struct {
-	limit, byteCount int
-	items            []wire.ListItem
-	rows             rowCursor
+	limit, byteCount   int
+	items              []wire.ListItem
+	rows               rowCursor
+	marksArchivedHeads bool
 }
 
 // isFull reports whether the page is truncated.
@@ -80,6 +81,13 @@ func (p *versionPage) addVersions(ctx context.Context, head wire.ListItem, befor
 		return nil
 	}
 	if before.IsZero() || state.ID.IsBelow(before) {
+		if p.marksArchivedHeads {
+			row, err := p.rows.findNextRow(ctx, object.FormatArchiveKey(head.Key, state.ID.GetSuccessor()))
+			if err != nil {
+				return err
+			}
+			head.IsArchived = row != nil && row.Key == object.FormatArchiveKey(head.Key, state.ID)
+		}
 		head.IsLatest, before = true, state.ID
 		p.addItem(head)
 	}

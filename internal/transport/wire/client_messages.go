@@ -150,6 +150,8 @@ type ListRequest struct {
 	// page then starts with the versions of StartAfter that are older than that ID.
 	IncludeVersions bool
 	AfterVersion    object.Version
+	// MarksArchivedHeads, with IncludeVersions, sets ListItem.IsArchived. Release fbce5825 ignores it.
+	MarksArchivedHeads bool
 }
 
 // ListItem is one live key, or one common prefix if IsPrefix is set.
@@ -165,6 +167,8 @@ type ListItem struct {
 	// how far the page has passed deleted keys.
 	VersionState *object.VersionState
 	IsLatest     bool
+	// IsArchived says that the current version has an archive row, so that an interrupted write may still replace it (A2).
+	IsArchived bool
 }
 
 // ListReply is one page in key order. A truncated page is full, or holds 4 MiB of keys, and the next one starts after

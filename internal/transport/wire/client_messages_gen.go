@@ -696,8 +696,8 @@ func (z *InspectRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListItem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendBool(o, z.IsPrefix)
 	o, err = z.Version.MarshalMsg(o)
@@ -719,6 +719,7 @@ func (z *ListItem) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.IsLatest)
+	o = msgp.AppendBool(o, z.IsArchived)
 	return
 }
 
@@ -814,6 +815,14 @@ func (z *ListItem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsArchived, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsArchived")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -834,7 +843,7 @@ func (z *ListItem) Msgsize() (s int) {
 	} else {
 		s += z.VersionState.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -931,8 +940,8 @@ func (z *ListReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o, err = z.Target.PartitionID.MarshalMsg(o)
@@ -953,6 +962,7 @@ func (z *ListRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "AfterVersion")
 		return
 	}
+	o = msgp.AppendBool(o, z.MarksArchivedHeads)
 	return
 }
 
@@ -1063,6 +1073,14 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MarksArchivedHeads, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MarksArchivedHeads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1077,7 +1095,7 @@ func (z *ListRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListRequest) Msgsize() (s int) {
-	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + z.AfterVersion.Msgsize()
+	s = 1 + 1 + z.Target.PartitionID.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.Delimiter) + msgp.StringPrefixSize + len(z.StartAfter) + msgp.IntSize + msgp.StringPrefixSize + len(z.From) + msgp.BoolSize + z.AfterVersion.Msgsize() + msgp.BoolSize
 	return
 }
 

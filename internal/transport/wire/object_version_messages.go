@@ -62,6 +62,7 @@ const (
 	// TagVersion replaces its tags. It fails with CodePreconditionFailed unless the key's entry has HeadVersion.
 	TagVersion
 	// RestoreVersion adds a copy of it, or a delete marker if ID is zero, unless the key was written since StateVersion.
+	// If the key has that content under HeadVersion, it rewrites the head, so that no interrupted write follows.
 	RestoreVersion
 	// ExpireVersion is RemoveVersion, or an ordinary delete if ID is zero. It fails with CodePreconditionFailed unless the
 	// version is still due and the bucket has StateVersion (B1), or if it would promote a version. Only a node's own sweeper uses it.
