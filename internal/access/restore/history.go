@@ -94,12 +94,13 @@ func createHistoryClock(settings *routing.Settings, prefix string) func() time.T
 }
 
 // checkCompleteness returns ErrIncomplete unless the bucket has had the version of the time of every key.
-func (r *Restore) checkCompleteness(historyStart time.Time, unknownCount int64, firstUnknownKey string) error {
+func (r *Restore) checkCompleteness(settings *routing.Settings, historyStart time.Time, unknownCount int64, firstUnknownKey string) error {
 	const cause = "replaced without versioning or have expired"
 	switch {
 	case unknownCount > 0:
 		return fmt.Errorf("%w: %d keys, of which %q is the first, stay as they are, because their versions of the time may have been %s",
 			ErrIncomplete, unknownCount, firstUnknownKey, cause)
+	case r.At.UnixNano() < settings.CreatedAt && settings.Site.Generation == 0: // The bucket had no keys, and no origin had any.
 	case r.At.Before(historyStart):
 		return fmt.Errorf("%w: keys that were deleted before %s may be missing, because their versions may have been %s",
 			ErrIncomplete, historyStart.UTC().Format(time.RFC3339), cause)

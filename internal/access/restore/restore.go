@@ -122,7 +122,7 @@ func (r *Restore) Plan(ctx context.Context, visit func(Step, Counts) error) (cou
 			return counts, err
 		}
 	}
-	return counts, r.checkCompleteness(getHistoryStart(), counts.UnknownCount, firstUnknownKey)
+	return counts, r.checkCompleteness(&config.Settings, getHistoryStart(), counts.UnknownCount, firstUnknownKey)
 }
 
 func (r *Restore) createStep(config *routing.Config, history *keyHistory, historyStart time.Time) Step {

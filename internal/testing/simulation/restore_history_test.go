@@ -120,6 +120,9 @@ func TestRestoreReportsThatKeyMayHaveBeenDeletedWithoutVersioning(t *testing.T) 
 		f.startRestore()
 		_, err := f.runRestore()
 		require.ErrorIs(s.t, err, restore.ErrIncomplete)
+		f.job.At = time.Unix(0, s.getConfig().Settings.CreatedAt-1)
+		_, err = f.runRestore()
+		require.NoError(s.t, err, "the bucket had no keys before its creation")
 	})
 }
 
