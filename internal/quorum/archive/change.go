@@ -127,7 +127,7 @@ func (a Archive) prepareExpiry(ctx context.Context, config *routing.Config, chan
 	}
 	var state object.VersionState
 	if isNull := config.Settings.Versioning == routing.VersioningSuspended; config.Settings.IsVersioned() {
-		if err := a.PrepareWrite(ctx, config, head, isNull); err != nil {
+		if err := a.PrepareWrite(ctx, config, request.Key, head, isNull); err != nil {
 			return Item{}, err
 		}
 		state = object.CreateSuccessorState(head.Entry, change.Token.Version, change.Token.ModifiedAt, isNull, config.StateVersion)
@@ -260,7 +260,7 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	}
 	state.RestoredID, state.IsMarker = request.ID, request.ID.IsZero() || sourceState.IsMarker
 	if err = change.CheckSpace(wire.GetContentKind(source.Entry)); err == nil {
-		err = a.PrepareWrite(ctx, config, head, false)
+		err = a.PrepareWrite(ctx, config, request.Key, head, false)
 	}
 	if err == nil {
 		next, err = change.createHead(config, source, state, change.Token.ModifiedAt)
@@ -296,6 +296,9 @@ func (c *Change) createHead(config *routing.Config, content Item, state object.V
 		keepsCurrent := state.ID == base.ID && (state.IsRemoval || !state.RetaggedID.IsZero())
 		if keepsCurrent || c.Request.Action == wire.ExpireVersion || c.Request.Action == wire.ReissueVersion { // It is no write that a restore must preserve, and it hides none.
 			state.BucketID, state.StateVersion = base.BucketID, base.StateVersion
+		}
+		if state.HasVersion() && state.ID == c.Head.Entry.GetVersionState().ID || c.Request.Action == wire.ReissueVersion {
+			state.CurrentSince = c.Head.Entry.GetCurrentSince()
 		}
 		head.Attributes = object.SetAttribute(head.Attributes, object.VersionStateAttribute, state.Encode())
 	}
