@@ -94,6 +94,30 @@ func TestDeadBodyLeavesTheDiskByTheDeadline(t *testing.T) {
 	}
 }
 
+func TestCrashDoesNotPostponeErasure(t *testing.T) {
+	for name, delays := range map[string]struct{ uptime, downtime time.Duration }{
+		"crash long after the delete":    {uptime: testEraseDeadline / 2},
+		"long downtime after the delete": {downtime: testEraseDeadline / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Run(t, func(t *testing.T) {
+				f, secret := newFixture(t, setEraseDeadline), generateBody(1, 200)
+				f.putObject("kept", 1, generateBody(2, 8000))
+				f.putObject("key", 1, secret)
+				require.NoError(t, putEntry(f.Store, testSource, buildTombstone("key", 2), nil))
+				time.Sleep(delays.uptime)
+				f.putObject("later", 1, generateBody(3, 200))
+				f.crashStore(0, nil)
+				time.Sleep(delays.downtime)
+				f.openStore()
+				require.InDelta(t, testEraseDeadline/2, f.GetStatistics().DeadBodyAge, float64(time.Second))
+				time.Sleep(testEraseDeadline / 2)
+				require.False(t, f.hasBytes(secret))
+			})
+		})
+	}
+}
+
 func TestCommittedValueLeavesNoDeadBody(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		f, body, base := newFixture(t, setEraseDeadline), generateBody(1, 8000), object.Version{Timestamp: 1}

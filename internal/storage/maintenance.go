@@ -76,7 +76,7 @@ func (s *Store) reclaimSpace(ctx context.Context, isIdle bool) error {
 		return err
 	}
 	defer s.maintenanceSlot.Release(1)
-	if err := s.sweepDroppedKeyspaces(ctx); err != nil {
+	if err := errors.Join(s.flushDeadSinceIfDue(), s.sweepDroppedKeyspaces(ctx)); err != nil {
 		return err
 	}
 	if err := errors.Join(s.sweepRemovals(ctx), s.trackEarlierSegments()); err != nil {

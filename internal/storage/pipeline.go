@@ -192,7 +192,7 @@ func (s *Store) writeGroup(g *group) {
 // finishGroup publishes g and releases its callers.
 func (p *commitPipeline) finishGroup(g *group) {
 	if p.getFailure() == nil {
-		if err := p.publisher.publishGroup(p.Store, g); err != nil {
+		if err := p.publisher.publishGroup(p.Store, g, time.Now()); err != nil {
 			p.recordFailure(fmt.Errorf("update the index: %w", err))
 		}
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -29,7 +30,8 @@ func (p *publisher) getCacheKey(rowKey []byte) []byte {
 }
 
 // publishGroup commits the rows of g and its checkpoint as one index batch, and updates the state in memory.
-func (p *publisher) publishGroup(s *Store, g *group) error {
+// writtenAt is when g was appended to the log, or later.
+func (p *publisher) publishGroup(s *Store, g *group, writtenAt time.Time) error {
 	if len(g.rows.changes) == 0 && len(g.usageChanges) == 0 {
 		return nil
 	}
@@ -50,7 +52,7 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	for _, prefix := range g.deletedPrefixes {
 		err = errors.Join(err, batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
 	}
-	logBytes, usageErr := s.usage.applyChanges(g.usageChanges, batch)
+	logBytes, usageErr := s.usage.applyChanges(g.usageChanges, writtenAt, batch)
 	if err = errors.Join(err, usageErr); err != nil {
 		return err
 	}
@@ -66,7 +68,7 @@ func (p *publisher) publishGroup(s *Store, g *group) error {
 	if s.keyFilter.Load().isFull() {
 		s.resetKeyFilter(g.end.sequence)
 	}
-	s.usage.setEnd(g.end.position)
+	s.usage.endBatch(g.end.position, writtenAt)
 	return s.limitUnflushedData(indexBytes, logBytes)
 }
 

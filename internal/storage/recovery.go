@@ -25,6 +25,8 @@ type recovery struct {
 	segments   []seglog.SegmentID
 	publisher  publisher
 	frameCount int
+	// lastWriteAt is when the log was last modified before this start.
+	lastWriteAt time.Time
 	// indexedEnd is the checkpoint of a discarded index, which proves that the log once reached it.
 	indexedEnd seglog.Position
 	// hasForeignIndex means that the discarded index had the salt of another log or history.
@@ -44,6 +46,9 @@ type recovery struct {
 func (r *recovery) recoverState() error {
 	s, startTime := r.Store, time.Now()
 	if err := r.openDirectory(); err != nil {
+		return err
+	}
+	if err := r.readLastWriteTime(); err != nil {
 		return err
 	}
 	if err := r.discardFailedWrite(); err != nil {

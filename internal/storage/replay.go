@@ -142,7 +142,7 @@ func (r *recovery) replayFrame(frame *seglog.Frame) error {
 func (r *recovery) publishReplayed() error {
 	open := r.appender.getOpenGroup()
 	r.appender.groups[0] = newGroup(open.end, new(rowSet))
-	return r.publisher.publishGroup(r.Store, open)
+	return r.publisher.publishGroup(r.Store, open, r.lastWriteAt)
 }
 
 // skipDamage continues the replay at next, after operations at position have been lost.

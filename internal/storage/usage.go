@@ -57,10 +57,15 @@ type usageTable struct {
 	mutex    sync.Mutex
 	segments map[seglog.SegmentID]*segmentUsage
 	end      seglog.Position // Of the published log. Segments before its segment are sealed.
+	// hasNewDeadSince means that the batch which is being published sets a deadSince.
+	hasNewDeadSince bool
+	// unflushedSince is the earliest deadSince that has been published after the last call of takeDueFlush, or the zero time.
+	unflushedSince time.Time
 }
 
 // applyChanges updates the table and writes the changed rows to batch. It returns the growth of the log in bytes.
-func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (logBytes int64, err error) {
+// changedAt is the deadSince of the segments that get their first dead body.
+func (t *usageTable) applyChanges(changes []usageChange, changedAt time.Time, batch *pebble.Batch) (logBytes int64, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	changed := map[seglog.SegmentID]*segmentUsage{}
@@ -80,7 +85,7 @@ func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (l
 		usage.isDamaged = usage.isDamaged || change.isDamaged
 		usage.stamp = cmp.Or(change.stamp, usage.stamp)
 		if (change.hasDeadBody || usage.isUntracked) && usage.deadSince == 0 {
-			usage.deadSince, usage.isUntracked = time.Now().UnixNano(), false
+			usage.deadSince, usage.isUntracked, t.hasNewDeadSince = changedAt.UnixNano(), false, true
 		}
 		changed[change.segment] = usage
 		logBytes += change.totalBytes
@@ -95,10 +100,25 @@ func (t *usageTable) applyChanges(changes []usageChange, batch *pebble.Batch) (l
 	return logBytes, err
 }
 
-func (t *usageTable) setEnd(end seglog.Position) {
+// endBatch follows the commit of the batch of applyChanges, which covers the log up to end.
+func (t *usageTable) endBatch(end seglog.Position, changedAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.end = end
+	if t.hasNewDeadSince && t.unflushedSince.IsZero() {
+		t.unflushedSince = changedAt
+	}
+	t.end, t.hasNewDeadSince = end, false
+}
+
+// takeDueFlush reports whether a deadSince has been unflushed for maxAge. The caller must then flush the index.
+func (t *usageTable) takeDueFlush(maxAge time.Duration) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.unflushedSince.IsZero() || time.Since(t.unflushedSince).Abs() < maxAge {
+		return false
+	}
+	t.unflushedSince = time.Time{}
+	return true
 }
 
 func (t *usageTable) getEnd() seglog.Position {
