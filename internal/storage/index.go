@@ -70,6 +70,10 @@ func (s *Store) openIndex() (err error) {
 	if err := s.removeEmptyWALs(); err != nil {
 		return err
 	}
+	// The index holds every key. Pebble would create its directory with mode 0755.
+	if err := options.FS.MkdirAll(s.getPath(indexDirectoryName), 0o700); err != nil {
+		return err
+	}
 	options.EnsureDefaults()
 	s.entryCache = cache.NewRing(s.options.CacheBytes/2, s.tuning.cacheShardCount) // A rebuild must not see the rows of a failed replay.
 	s.flusher, s.tableOptions = flushState{}, options.MakeReaderOptions()
