@@ -152,20 +152,8 @@ type ShowBucketRequest struct {
 
 // CreateBucket returns the bucket's first config. It fails with CodeAlreadyExists if the name is taken.
 func (c *Client) CreateBucket(ctx context.Context, request CreateBucketRequest) (*Config, error) {
-	config := new(Config)
 	request.RequestID = rand.Uint64() | 1
-	if isRepeated, err := c.callWithFailover(ctx, OperationCreateBucket, request, config); err != nil {
-		return nil, classifyBucketChange(isRepeated, err)
-	}
-	return config, nil
-}
-
-// classifyBucketChange returns CodeOutcomeUnknown in place of a failure if an attempt may still take effect.
-func classifyBucketChange(isRepeated bool, err error) error {
-	if err != nil && isRepeated || wire.GetCode(err) == wire.CodeInternal {
-		return wire.NewError(wire.CodeOutcomeUnknown, "an attempt may have been executed; last error: %v", err)
-	}
-	return err
+	return callOperation[Config](ctx, c, OperationCreateBucket, request)
 }
 
 // ListBuckets returns every bucket on which the credential has a right, ordered by name, without the system bucket.
@@ -256,7 +244,7 @@ func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 		case code == wire.CodeNoSuchBucket && isRepeated:
 			return nil
 		default:
-			return classifyBucketChange(isRepeated, err)
+			return classifyChange(isRepeated, err)
 		}
 	}
 	return wire.NewError(wire.CodeUnavailable, "bucket %s was re-created during each of %d attempts to delete it", name, maxRefusalCount)

@@ -115,7 +115,7 @@ func (e unexecutedError) Unwrap() error { return e.error }
 
 func callOperation[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {
 	reply := new(Reply)
-	if _, err := client.callWithFailover(ctx, operation, request, reply); err != nil {
+	if err := client.executeOperation(ctx, operation, request, reply); err != nil {
 		return nil, err
 	}
 	return reply, nil

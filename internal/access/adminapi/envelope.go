@@ -55,6 +55,7 @@ const (
 	OperationCreateKey         = "key.create"
 	OperationListKeys          = "key.list"
 	OperationRevokeKey         = "key.revoke"
+	OperationConfirmKeys       = "key.confirm"
 	OperationDeliverRevocation = "key.deliver-revocation"
 )
 

@@ -84,16 +84,17 @@ func (c *Client) deliverRevocation(ctx context.Context, reply *RevokeKeyReply) {
 
 // CreateKey creates an access key and returns it with its secret, which no other operation reveals.
 func (c *Client) CreateKey(ctx context.Context, description string, rights map[string]Right) (*Key, error) {
-	key := new(Key)
-	if isRepeated, err := c.callWithFailover(ctx, OperationCreateKey, CreateKeyRequest{Description: description, Rights: rights, RequestID: rand.Text()}, key); err != nil {
-		return nil, classifyBucketChange(isRepeated, err)
-	}
-	return key, nil
+	return callOperation[Key](ctx, c, OperationCreateKey, CreateKeyRequest{Description: description, Rights: rights, RequestID: rand.Text()})
 }
 
 // ListKeys returns every access key without its secret, ordered by ID.
 func (c *Client) ListKeys(ctx context.Context) ([]Key, error) {
 	return listAllPages[Key](ctx, c, OperationListKeys, "")
+}
+
+// ConfirmKeys asserts that ListKeys shows no revoked key, and so ends their suspension after a forced recovery of the system bucket.
+func (c *Client) ConfirmKeys(ctx context.Context) error {
+	return c.executeOperation(ctx, OperationConfirmKeys, struct{}{}, nil)
 }
 
 // RevokeKey deletes an access key, and succeeds once every node refuses it. Otherwise it fails with CodeUnavailable,

@@ -95,7 +95,7 @@ type MoveReply struct {
 func (c *Client) MoveBucket(ctx context.Context, request MoveRequest) (*Change, error) {
 	started := new(Change)
 	for {
-		reply, err := changeMove[MoveReply](ctx, c, OperationMoveBucket, request)
+		reply, err := callOperation[MoveReply](ctx, c, OperationMoveBucket, request)
 		if err != nil {
 			return nil, err
 		}
@@ -118,17 +118,7 @@ func (c *Client) MoveBucket(ctx context.Context, request MoveRequest) (*Change, 
 // AbortMove returns each partition that is moving or splitting to its old set, cancels the requested splits, and returns
 // the configs whose last move or split is aborted. It fails with CodePreconditionFailed if there is nothing of the kind.
 func (c *Client) AbortMove(ctx context.Context, name string) (*Change, error) {
-	return changeMove[Change](ctx, c, OperationAbortMove, BucketRequest{Name: name})
-}
-
-// changeMove fails with CodeOutcomeUnknown if no attempt got a final answer and one may still take effect.
-func changeMove[Reply any](ctx context.Context, client *Client, operation string, request any) (*Reply, error) {
-	reply := new(Reply)
-	isRepeated, err := client.callWithFailover(ctx, operation, request, reply)
-	if err != nil {
-		return nil, classifyBucketChange(isRepeated && isRetryable(wire.GetCode(err)), err)
-	}
-	return reply, nil
+	return callOperation[Change](ctx, c, OperationAbortMove, BucketRequest{Name: name})
 }
 
 // WaitForMove blocks until the moves in started have ended, and returns the record of the first. If one was aborted, it

@@ -74,6 +74,8 @@ type DrainRequest struct {
 	NodeID       routing.NodeID `json:"node_id"`
 	At           time.Time      `json:"at,omitzero"`      // When the windows switch. Backfill starts at once.
 	ShouldCancel bool           `json:"cancel,omitempty"` // Also aborts the running moves from the node.
+	// ShouldKeepSchedule makes a running drain ignore At.
+	ShouldKeepSchedule bool `json:"keep_schedule,omitempty"`
 }
 
 // DrainProgress describes the drain of one node.
@@ -122,12 +124,10 @@ func (c *Client) WaitForDrain(ctx context.Context, nodeID routing.NodeID, onProg
 // RemoveNode retires a node's ID for good. It fails with CodeNotEmpty until the node is drained, or is down and holds
 // no source.
 func (c *Client) RemoveNode(ctx context.Context, nodeID routing.NodeID) error {
-	_, err := c.callWithFailover(ctx, OperationRemoveNode, NodeRequest{NodeID: nodeID}, nil)
-	return err
+	return c.executeOperation(ctx, OperationRemoveNode, NodeRequest{NodeID: nodeID}, nil)
 }
 
 // ConfirmDisk asserts that the node's disk was not restored from an older image. It works while the system bucket is down.
 func (c *Client) ConfirmDisk(ctx context.Context, nodeID routing.NodeID) error {
-	_, err := c.callWithFailover(ctx, OperationConfirmDisk, NodeRequest{NodeID: nodeID}, nil)
-	return err
+	return c.executeOperation(ctx, OperationConfirmDisk, NodeRequest{NodeID: nodeID}, nil)
 }

@@ -27,7 +27,7 @@ type QuotaRequest struct {
 
 // SetQuota returns once every later write follows the quota (R17).
 func (c *Client) SetQuota(ctx context.Context, request QuotaRequest) (quota Quota, err error) {
-	err = classifyBucketChange(c.callWithFailover(ctx, OperationSetQuota, request, &quota))
+	err = c.executeOperation(ctx, OperationSetQuota, request, &quota)
 	return quota, err
 }
 

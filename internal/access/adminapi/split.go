@@ -56,7 +56,7 @@ func (c *Client) StartSplit(ctx context.Context, request SplitRequest) (*SplitPr
 	if !utf8.ValidString(request.Key) { // JSON would replace the invalid bytes.
 		return nil, wire.NewError(wire.CodeInvalid, "split point %q is not UTF-8", request.Key)
 	}
-	return changeMove[SplitProgress](ctx, c, OperationSplitBucket, request)
+	return callOperation[SplitProgress](ctx, c, OperationSplitBucket, request)
 }
 
 // SplitBucket is StartSplit, but returns when the requested partitions serve. It fails with CodeConflict if an operator

@@ -31,7 +31,7 @@ func (r *VersioningRequest) GetVersioning() routing.Versioning {
 
 // SetVersioning returns once every later write follows the setting (R17).
 func (c *Client) SetVersioning(ctx context.Context, request VersioningRequest) error {
-	return classifyBucketChange(c.callWithFailover(ctx, OperationSetVersioning, request, nil))
+	return c.executeOperation(ctx, OperationSetVersioning, request, nil)
 }
 
 // StartRestore returns a state version of the bucket under which, or a later one, every later write begins (R17).
@@ -51,5 +51,5 @@ func (c *Client) SetLifecycle(ctx context.Context, request LifecycleRequest) err
 	if _, err := request.Rules.Encode(); err != nil { // JSON would replace the bytes that are not UTF-8.
 		return wire.WrapInvalid(err)
 	}
-	return classifyBucketChange(c.callWithFailover(ctx, OperationSetLifecycle, request, nil))
+	return c.executeOperation(ctx, OperationSetLifecycle, request, nil)
 }

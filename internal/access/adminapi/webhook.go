@@ -1,6 +1,10 @@
 package adminapi
 
-import "context"
+import (
+	"context"
+
+	"github.com/reelhouse/reelstore/internal/transport/wire"
+)
 
 // Operations on webhooks.
 const (
@@ -33,8 +37,11 @@ func (c *Client) ListWebhooks(ctx context.Context) ([]Webhook, error) {
 	return listAllPages[Webhook](ctx, c, OperationListWebhooks, "")
 }
 
-// RemoveWebhook deletes a webhook. It fails with CodeNotFound if there is none.
+// RemoveWebhook deletes a webhook. It fails with CodeNotFound if there is none, unless an unanswered attempt may have deleted it.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	_, err := callOperation[struct{}](ctx, c, OperationRemoveWebhook, WebhookRequest{Name: name})
-	return err
+	isRepeated, err := c.callWithFailover(ctx, OperationRemoveWebhook, WebhookRequest{Name: name}, nil)
+	if isRepeated && wire.GetCode(err) == wire.CodeNotFound {
+		return nil
+	}
+	return classifyChange(isRepeated, err)
 }

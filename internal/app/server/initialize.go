@@ -24,7 +24,7 @@ func InitializeCluster(ctx context.Context, secrets auth.Secrets, addresses []st
 	defer pool.Close()
 	admin := adminapi.NewClient(pool, addresses)
 	reply, err := admin.InitializeCluster(ctx, addresses)
-	for wire.GetCode(err) == wire.CodeUnavailable {
+	for wire.GetCode(err) == wire.CodeUnavailable || wire.GetCode(err) == wire.CodeOutcomeUnknown {
 		onWait(err)
 		if clock.Sleep(ctx, initializeRetryInterval) != nil {
 			break

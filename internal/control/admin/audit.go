@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"maps"
-	"slices"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/base/audit"
@@ -14,14 +13,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// unauditedOperations change nothing, or are a step of one that is recorded. So a new operation is recorded by default.
-var unauditedOperations = []string{
-	adminapi.OperationPing, adminapi.OperationGetStatus, adminapi.OperationListNodes, adminapi.OperationListAddresses, adminapi.OperationGetDrain,
-	adminapi.OperationListBuckets, adminapi.OperationListNames, adminapi.OperationListConfigs, adminapi.OperationShowBucket,
-	adminapi.OperationListWebhooks, adminapi.OperationGetStandby, adminapi.OperationGetImport,
-	adminapi.OperationGetSplit, adminapi.OperationCheckQuorum, adminapi.OperationListKeys, adminapi.OperationDeliverRevocation, adminapi.OperationCheckStop,
-}
-
 // maxRefusedArgumentBytes keeps requests that fail from filling the audit log.
 const maxRefusedArgumentBytes = 4 << 10
 
@@ -29,7 +20,8 @@ const maxRefusedArgumentBytes = 4 << 10
 func (s *Service) auditOperation(call *rpc.Call, envelope *adminapi.Envelope, reply []byte, err error) {
 	current, isKnown := s.operations[envelope.Operation]
 	isInternal := current.accessLevel == forPeers && call.Principal.IsPeer && envelope.Operation != adminapi.OperationInitialize
-	if !isKnown || isInternal || envelope.IsForwarded || slices.Contains(unauditedOperations, envelope.Operation) {
+	isStep := envelope.IsForwarded || envelope.Operation == adminapi.OperationDeliverRevocation // Of a command that is recorded.
+	if !isKnown || isInternal || isStep || adminapi.IsReadOnly(envelope.Operation) {
 		return
 	}
 	record := audit.Record{Protocol: "admin", Operation: envelope.Operation, AccessKey: envelope.AccessKey,
