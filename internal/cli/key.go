@@ -20,7 +20,8 @@ func newKeyCommand() *cobra.Command {
 		newKeyCreateCommand(),
 		newKeyIssueCommand(),
 		newAdminCommand("list", "List the access keys, without their secrets", listKeys),
-		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key on every node", revokeKey))
+		newAdminCommand("revoke ACCESS_KEY", "Revoke an access key on every node", revokeKey),
+		newAdminCommand("confirm", "Accept the listed access keys again after a forced recovery of _system has suspended them", confirmKeys))
 }
 
 // rightsInOrder starts with the lowest right, so that the highest one given for a bucket is stored last.
@@ -133,6 +134,13 @@ func revokeKey(cmd *cobra.Command, admin *adminapi.Client, arguments []string) e
 		return err
 	}
 	return printConfirmation(cmd, map[string]any{"access_key": arguments[0], "revoked": true}, "revoked %s", escapeText(arguments[0]))
+}
+
+func confirmKeys(cmd *cobra.Command, admin *adminapi.Client, _ []string) error {
+	if err := admin.ConfirmKeys(cmd.Context()); err != nil {
+		return err
+	}
+	return printConfirmation(cmd, map[string]any{"confirmed": true}, "confirmed the access keys")
 }
 
 // checkAbsent returns an error if a file exists at path, so that a credential is never overwritten.

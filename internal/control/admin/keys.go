@@ -112,6 +112,10 @@ func (s *Service) describeKey(key *directory.AccessKey) adminapi.Key {
 	return converted
 }
 
+func (s *Service) confirmKeys(ctx context.Context, _ caller, _ *empty) (empty, error) {
+	return empty{}, s.options.Directory.ConfirmKeys(ctx)
+}
+
 func (s *Service) listKeys(ctx context.Context, _ caller, request *adminapi.PageRequest) (*adminapi.Page[adminapi.Key], error) {
 	if err := s.options.Directory.Refresh(ctx); err != nil {
 		return nil, err

@@ -84,6 +84,7 @@ func (s *Service) listOperations() map[string]operation {
 		adminapi.OperationCreateKey:         newOperation(forClusterAdmins, onAnyNode, s.createKey),
 		adminapi.OperationListKeys:          newOperation(forClusterAdmins, onAnyNode, s.listKeys),
 		adminapi.OperationRevokeKey:         newOperation(forClusterAdmins, onAnyNode, s.revokeKey),
+		adminapi.OperationConfirmKeys:       newOperation(forClusterAdmins, onAnyNode, s.confirmKeys),
 		adminapi.OperationSetWebhook:        newOperation(forClusterAdmins, onAnyNode, s.setWebhook),
 		adminapi.OperationListWebhooks:      newOperation(forClusterAdmins, onAnyNode, s.listWebhooks),
 		adminapi.OperationRemoveWebhook:     newOperation(forClusterAdmins, onAnyNode, s.removeWebhook),

@@ -97,30 +97,35 @@ func TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations(t *testing.T) {
 					}
 				}
 				survivor := s.getMachine("h").getNode().Directory
+				operator := adminapi.NewClient(s.getMachine("g").getNode().Reconfigurer.Caller.Transport, []string{"h"})
 				s.updateAccessKey("h", "new", &directory.AccessKey{ID: "new"})
 				key, err := survivor.LookupAccessKey(s.t.Context(), "new")
 				require.NotNil(s.t, key, "%v", err)
 
 				if isLost {
+					require.ErrorContains(s.t, operator.ConfirmKeys(s.t.Context()), "have not restored the directory")
 					for _, name := range holders {
 						require.NoError(s.t, survivor.Nodes.Update(s.t.Context(), name, func(record *directory.NodeRecord) (*directory.NodeRecord, error) {
 							record.IsDraining, record.DrainAt = true, time.Now().Add(time.Hour).UnixNano()
 							return record, nil
 						}))
 					}
+					time.Sleep(observationTime)
+					_, err = survivor.LookupAccessKey(s.t.Context(), revokedKey)
+					require.ErrorContains(s.t, err, "reelstore key confirm", "a drain confirms no key")
+					require.NoError(s.t, survivor.AccessKeys.Update(s.t.Context(), revokedKey, func(*directory.AccessKey) (*directory.AccessKey, error) { return nil, nil }))
 				} else {
-					s.startMachines(holders...)
+					s.startMachines(holders...) // After their reboots, these disks may have been restored too.
 				}
+				s.waitForCheck(func() error { return operator.ConfirmKeys(s.t.Context()) })
 				s.waitForCheck(func() (err error) {
 					key, err = survivor.LookupAccessKey(s.t.Context(), "valid")
 					return err
 				})
 				require.NotNil(s.t, key)
-				if !isLost {
-					key, err = survivor.LookupAccessKey(s.t.Context(), revokedKey)
-					require.NoError(s.t, err)
-					require.Nil(s.t, key)
-				}
+				key, err = survivor.LookupAccessKey(s.t.Context(), revokedKey)
+				require.NoError(s.t, err)
+				require.Nil(s.t, key)
 			})
 		})
 	}
