@@ -193,6 +193,9 @@ func (r *recovery) plan(partition polledPartition, request *adminapi.ForceRecove
 	if report.IsLost {
 		statement.Warning += fmt.Sprintf(" The disk of %s was itself erased, restored or damaged, so it may lack data of any age.", survivorID)
 	}
+	if config.PartitionID == routing.SystemBucketID {
+		statement.Warning += " If every remaining disk may have been restored, all access keys are suspended until you have checked them and run `reelstore key confirm`."
+	}
 	if outdatedNodeIDs, _ := listOutdatedCopies(config, view); len(outdatedNodeIDs) > 0 {
 		statement.Warning += fmt.Sprintf(" The copies on %v predate a forced recovery, and are not used.", outdatedNodeIDs)
 	}
