@@ -62,7 +62,7 @@ func newDrainCommand() *cobra.Command {
 	var shouldNotWait bool
 	cmd := newAdminCommand("drain NODE_ID", "Move every copy off a node, and return when it can be destroyed",
 		func(cmd *cobra.Command, admin *adminapi.Client, arguments []string) error {
-			request.NodeID = routing.NodeID(arguments[0])
+			request.NodeID, request.ShouldKeepSchedule = routing.NodeID(arguments[0]), !cmd.Flags().Changed("at")
 			progress, err := admin.DrainNode(cmd.Context(), request)
 			switch {
 			case err != nil:
@@ -70,9 +70,9 @@ func newDrainCommand() *cobra.Command {
 			case request.ShouldCancel:
 				return printConfirmation(cmd, progress, "cancelled the drain of %s", request.NodeID)
 			case shouldNotWait:
-				return printConfirmation(cmd, progress, "draining %s: %s%s", request.NodeID, describeWork(&progress.WorkProgress), describeSchedule(request.At))
+				return printConfirmation(cmd, progress, "draining %s: %s%s", request.NodeID, describeWork(&progress.WorkProgress), describeSchedule(progress.At))
 			}
-			printNote(cmd, "draining %s%s", request.NodeID, describeSchedule(request.At))
+			printNote(cmd, "draining %s%s", request.NodeID, describeSchedule(progress.At))
 			reporter := newWaitReporter(cmd)
 			err = admin.WaitForDrain(cmd.Context(), request.NodeID, func(current *adminapi.DrainProgress) {
 				progress = current

@@ -100,8 +100,9 @@ func NewService(options Options) *Service {
 	s.splits = directory.NewTable[placer.SplitRecord](options.Directory, "splits")
 	s.placer = placer.New(placer.Options{Nodes: drainCheckingTable{options.Directory.Nodes, s.checkDrainIsPossible}, Propose: options.Reconfigurer.Propose,
 		Splits: s.splits, RefreshDirectory: options.Directory.Refresh,
-		Limits:       directory.NewTable[adminapi.Limits](options.Directory, "limits"),
-		Rebalances:   directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
+		Limits:           directory.NewTable[adminapi.Limits](options.Directory, "limits"),
+		Rebalances:       directory.NewTable[placer.RebalanceRecord](options.Directory, "rebalance"),
+		RebalanceResults: directory.NewTable[placer.RebalanceResult](options.Directory, "rebalance-result"), GetClusterVersion: options.Directory.GetClusterVersion,
 		Sampler:      keysample.Client{Transport: options.Transport, Addresses: options.Addresses},
 		TakeSnapshot: s.takeSnapshot, Logger: options.Logger})
 	options.Reconfigurer.PlanCorrection = s.placer.PlanCorrection

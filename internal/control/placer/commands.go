@@ -68,6 +68,8 @@ func (p *Placer) UpdateDrain(ctx context.Context, request *adminapi.DrainRequest
 		previous, updated = *current, *current
 		if updated.IsDraining, updated.DrainAt = !current.IsRemoved, adminapi.EncodeTime(request.At); request.ShouldCancel {
 			updated.IsDraining, updated.DrainAt = false, 0
+		} else if request.ShouldKeepSchedule && current.IsDraining {
+			updated.DrainAt = current.DrainAt
 		}
 		return new(updated), nil
 	})
@@ -158,7 +160,10 @@ func (p *Placer) CancelRebalance(ctx context.Context, now int64) error {
 		return err
 	}
 	defer p.passLock.Release(1)
-	if err := p.options.Rebalances.Update(ctx, singletonID, func(*RebalanceRecord) (*RebalanceRecord, error) { return nil, nil }); err != nil {
+	err := p.options.Rebalances.Update(ctx, singletonID, func(current *RebalanceRecord) (*RebalanceRecord, error) {
+		return nil, p.recordRebalanceResult(ctx, current, "it was cancelled")
+	})
+	if err != nil {
 		return err
 	}
 	return p.changeMoves(ctx, func(_ *monitor.Snapshot, config *routing.Config) []action {

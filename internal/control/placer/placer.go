@@ -5,7 +5,6 @@ package placer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -43,7 +42,10 @@ type Options struct {
 	Nodes      Table[directory.NodeRecord]
 	Limits     Table[adminapi.Limits]
 	Rebalances Table[RebalanceRecord]
-	Splits     SplitTable
+	// RebalanceResults holds how the last rebalance has ended. It is written from version.Cluster5 on.
+	RebalanceResults  Table[RebalanceResult]
+	GetClusterVersion func() uint8
+	Splits            SplitTable
 	// RefreshDirectory is Directory.Refresh, which brings the tables up to date.
 	RefreshDirectory func(context.Context) error
 	// Propose is Reconfigurer.Propose.
@@ -145,8 +147,8 @@ func (p *Placer) RunPass(ctx context.Context) (hasWork bool) {
 	if err := p.proposeConfirmedActions(ctx, decisions, current, len(splitRecords) > 0); err != nil && ctx.Err() == nil {
 		p.options.Logger.Warn("placer could not change a config", "error", err)
 	}
-	if current != nil && len(current.moves) == 0 && !current.hasCellUpdates {
-		p.finishRebalance(ctx, current.record)
+	if current != nil && current.isComplete() {
+		p.finishRebalance(ctx, current)
 	}
 	p.finishSplitRecords(ctx, splitRecords, snapshot)
 	return hasWork || current != nil || decisions.hasPolicyWork
@@ -195,38 +197,8 @@ func (p *Placer) recordOutcome(proposal *action, config *routing.Config, err err
 	return nil
 }
 
-// adoptRebalance returns the execution of the rebalance that the directory records, or nil. It plans one that another
-// node started.
-func (p *Placer) adoptRebalance(snapshot *monitor.Snapshot) *rebalance {
-	record, isFound := p.options.Rebalances.Get(singletonID)
-	current := p.rebalance // Only holders of passLock change it.
-	if !isFound {
-		return nil
-	} else if current == nil || current.record != *record {
-		current = newRebalance(*record, snapshot, PlanRebalance(snapshot))
-		p.setRebalance(current)
-	}
-	return current
-}
-
 func (p *Placer) setRebalance(current *rebalance) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.rebalance = current
-}
-
-var errSuperseded = errors.New("another rebalance has started")
-
-func (p *Placer) finishRebalance(ctx context.Context, record RebalanceRecord) {
-	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
-	defer cancel()
-	err := p.options.Rebalances.Update(ctx, singletonID, func(current *RebalanceRecord) (*RebalanceRecord, error) {
-		if current != nil && *current != record {
-			return nil, errSuperseded
-		}
-		return nil, nil
-	})
-	if err != nil && !errors.Is(err, errSuperseded) && ctx.Err() == nil {
-		p.options.Logger.Warn("placer could not record the end of the rebalance", "error", err)
-	}
 }

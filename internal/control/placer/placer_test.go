@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
 	"github.com/reelhouse/reelstore/internal/control/placer"
@@ -55,6 +56,7 @@ func newFixture(t *testing.T, nodeCount, movesPerNode int) *fixture {
 		f.view[nodeID] = &monitor.NodeView{Report: monitor.NodeReport{NodeID: nodeID, DiskFreeBytes: 1 << 40}, Copies: map[routing.PartitionID]monitor.CopyReport{}}
 	}
 	f.options = placer.Options{Nodes: f.nodes, Limits: memoryTable[adminapi.Limits]{}, Rebalances: memoryTable[placer.RebalanceRecord]{},
+		RebalanceResults: memoryTable[placer.RebalanceResult]{}, GetClusterVersion: func() uint8 { return version.Cluster5 },
 		RefreshDirectory: func(context.Context) error { return nil }, Propose: f.proposeConfig, TakeSnapshot: f.takeSnapshot, Logger: slog.New(slog.DiscardHandler)}
 	f.Placer = placer.New(f.options)
 	f.setMovesPerNode(movesPerNode)

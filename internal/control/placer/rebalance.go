@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/control/monitor"
@@ -28,6 +29,12 @@ type rebalance struct {
 	tracker progressTracker
 	// hasCellUpdates is set while partitions that need no move still list outdated cells.
 	hasCellUpdates bool
+	// planWaitReason is set while a rebalance that this placer has taken over at adoptedAt has no plan.
+	planWaitReason string
+	adoptedAt      time.Time
+	omittedCount   int // The partitions that the plan after such a takeover has left out.
+	skippedCount   int // The moves that have ended with their source in place.
+	skippedExample string
 }
 
 type plannedMove struct {
@@ -42,14 +49,10 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	buckets := make([]placement.Bucket, 0, len(snapshot.Configs))
 	var systemMoves []placement.Move
 	for _, config := range snapshot.Configs {
-		load, health := snapshot.GetLoad(config), snapshot.GetHealth(config)
-		// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
-		isMovable := health == adminapi.HealthOK || health == adminapi.HealthMoving && isMovingForRebalance(config)
-		bucket := placement.Bucket{ID: config.PartitionID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: !isMovable}
+		load := snapshot.GetLoad(config)
+		bucket := placement.Bucket{ID: config.PartitionID, ByteCount: load.ByteCount, RequestRate: load.RequestRate, IsPinned: isPinned(snapshot, config, evacuations)}
 		for index := range monitor.SelectFinalSources(config).All() {
 			source := &config.Sources[index]
-			_, isEvacuated := evacuations[source.NodeID]
-			bucket.IsPinned = bucket.IsPinned || isEvacuated
 			bucket.Sources = append(bucket.Sources, routing.Destination{NodeID: source.NodeID, Address: source.Address, Zone: source.Zone})
 		}
 		if config.PartitionID != routing.SystemBucketID {
@@ -62,6 +65,18 @@ func PlanRebalance(snapshot *monitor.Snapshot) placement.Plan {
 	plan := placement.PlanRebalance(snapshot.ListLiveCandidates(), buckets)
 	plan.Moves = append(systemMoves, plan.Moves...)
 	return plan
+}
+
+// isPinned reports whether a plan must leave config where it is.
+func isPinned(snapshot *monitor.Snapshot, config *routing.Config, evacuations map[routing.NodeID]evacuation) bool {
+	for index := range monitor.SelectFinalSources(config).All() {
+		if _, isEvacuated := evacuations[config.Sources[index].NodeID]; isEvacuated {
+			return true
+		}
+	}
+	// An earlier plan may have needed further moves of a bucket that it is moving, so this plan may queue them again.
+	health := snapshot.GetHealth(config)
+	return health != adminapi.HealthOK && (health != adminapi.HealthMoving || !isMovingForRebalance(config))
 }
 
 // planZoneSpread returns the moves that spread the sources of config evenly over the zones and hosts. Unlike
@@ -111,7 +126,7 @@ func newRebalance(record RebalanceRecord, snapshot *monitor.Snapshot, plan place
 func (p *pass) planRebalance(current *rebalance) {
 	p.countMoves()
 	configs, startLimit, startCounts := indexConfigs(p.Configs), p.computeStartLimit(), map[routing.NodeID]int{}
-	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
+	advanceMove := func(move *plannedMove) (hasEnded bool) {
 		config, destination := configs[move.PartitionID], p.byID[move.To]
 		switch {
 		case config == nil:
@@ -144,8 +159,22 @@ func (p *pass) planRebalance(current *rebalance) {
 			startCounts[move.To]++
 		}
 		return false
+	}
+	current.moves = slices.DeleteFunc(current.moves, func(move *plannedMove) bool {
+		if !advanceMove(move) {
+			return false
+		}
+		if config := configs[move.PartitionID]; config != nil && config.FindSource(move.From) != nil {
+			current.skippedCount++
+			current.skippedExample = fmt.Sprintf("that of bucket %s from %s to %s", config.Name, move.From, move.To)
+		}
+		return true
 	})
-	current.hasCellUpdates = len(current.moves) == 0 && p.planCellUpdates()
+	if current.planWaitReason != "" {
+		p.waitReasons[""] = current.planWaitReason
+	} else {
+		current.hasCellUpdates = len(current.moves) == 0 && p.planCellUpdates()
+	}
 }
 
 // computeStartLimit returns how many moves of a rebalance one pass may start from or to one node. The config changes, handshakes
