@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // InitializeRequest creates the system bucket and the first access key. It requires the peer credential.
@@ -86,6 +87,9 @@ type Status struct {
 	Drains    []DrainProgress    `json:"drains"`
 	Rebalance *RebalanceProgress `json:"rebalance,omitempty"` // nil unless one is in progress.
 	Limits    Limits             `json:"limits"`
+
+	// RebalanceFailure is why the last rebalance that has ended is incomplete, or "".
+	RebalanceFailure string `json:"rebalance_failure,omitempty"`
 
 	BusiestBuckets []BucketSummary `json:"busiest_buckets,omitempty"` // With the highest request rate first.
 	Usages         []BucketUsage   `json:"usages,omitempty"`
@@ -192,7 +196,8 @@ func (c *Client) Rebalance(ctx context.Context, request RebalanceRequest) (*Reba
 	return callOperation[RebalancePlan](ctx, c, OperationRebalance, request)
 }
 
-// WaitForRebalance blocks until no rebalance is in progress. onProgress may be nil.
+// WaitForRebalance blocks until no rebalance is in progress. It fails with CodeConflict if the last one is incomplete.
+// onProgress may be nil.
 func (c *Client) WaitForRebalance(ctx context.Context, onProgress func(*RebalanceProgress)) error {
 	return pollUntil(ctx, "the rebalance", time.Second, func() (bool, error) {
 		status, err := c.GetStatus(ctx, StatusRequest{BucketLimit: 1})
@@ -202,6 +207,10 @@ func (c *Client) WaitForRebalance(ctx context.Context, onProgress func(*Rebalanc
 		if status.Rebalance != nil && onProgress != nil {
 			onProgress(status.Rebalance)
 		}
-		return status.Rebalance == nil && status.IsDirectoryAvailable, nil
+		hasEnded := status.Rebalance == nil && status.IsDirectoryAvailable
+		if hasEnded && status.RebalanceFailure != "" {
+			return true, wire.NewError(wire.CodeConflict, "the rebalance has ended incomplete: %s; repeat the command to plan the rest", status.RebalanceFailure)
+		}
+		return hasEnded, nil
 	})
 }

@@ -24,6 +24,7 @@ func (s *Service) getStatus(ctx context.Context, _ caller, request *adminapi.Sta
 	status := &adminapi.Status{ObservedAt: snapshot.Now.UTC(), ObservedBy: s.options.Self.NodeID, IsDirectoryAvailable: isDirectoryAvailable,
 		SystemNodeIDs: listSourceNodes(s.options.Directory.GetSystemConfig()), Nodes: summarizeNodes(snapshot),
 		Rebalance: s.placer.MeasureRebalance(snapshot), Limits: s.placer.GetLimits(), ClusterVersion: s.options.Directory.GetClusterVersion()}
+	status.RebalanceFailure = s.placer.GetRebalanceFailure() // After MeasureRebalance, because it is stored first.
 	summarizeBuckets(status, snapshot, min(cmp.Or(max(request.BucketLimit, 0), defaultStatusBucketLimit), adminapi.MaxPageSize))
 	if request.BusiestLimit > 0 {
 		status.BusiestBuckets = listBusiestBuckets(snapshot, request.BusiestNodeID, min(request.BusiestLimit, defaultStatusBucketLimit))
