@@ -10,4 +10,4 @@ Script: `suspected/forced-system-recovery-revives-revoked-key`. Found by an inde
 
 **Cost.** A reboot cannot be told from a restored image. So if a single rebooted disk remains, all earlier keys get 503 until the operator confirms them. So they do if the other holders stop during the recovery and return after reboots.
 
-**Tests.** `TestKeysStaySuspendedUntilConfirmedIfNoNodeHoldsTheRevocation`. `TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations` expected that drains, or the return of rebooted nodes, end the suspension. It now confirms the keys, and requires in both cases that the revoked key stays revoked.
+**Tests.** `TestKeysStaySuspendedUntilConfirmedIfNoNodeHoldsTheRevocation`. `TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations` expected that drains, or the return of rebooted nodes, end the suspension. It now confirms the keys, and requires in both cases that the revoked key stays revoked. `TestRightsOnLostBucketDoNotPassToReusedName` and `TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored` reboot every node, and so confirm the keys too.

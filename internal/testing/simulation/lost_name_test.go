@@ -67,6 +67,7 @@ func TestRightsOnLostBucketDoNotPassToReusedName(t *testing.T) {
 		lost := s.loseBucketName()
 		s.markDraining("a", "b", "c")
 		time.Sleep(nameChangeDelay)
+		require.NoError(s.t, s.getMachine("h").getNode().Directory.ConfirmKeys(s.t.Context())) // Only rebooted nodes remain.
 		laterKey := s.issueKey(lostBucket, adminapi.RightWrite)
 		later, err := s.createBucket("h", lostBucket, []string{"d", "e", "h"})
 		require.NoError(s.t, err)

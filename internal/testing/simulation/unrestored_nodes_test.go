@@ -57,6 +57,7 @@ func TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored(t *testing.T
 					return err
 				})
 				require.Len(s.t, names, expectedCount)
+				s.waitForCheck(func() error { return survivor.ConfirmKeys(ctx) }) // Every node has rebooted.
 				s.waitForCheck(func() (err error) {
 					key, err = survivor.LookupAccessKey(ctx, "lost")
 					return err
