@@ -8,6 +8,6 @@ Script: `suspected/forced-system-recovery-revives-revoked-key`. Found by an inde
 
 **Fix.** Keys are suspended whenever no copy in the collection can confirm them. Only a node with a proven copy, or the new command `key confirm`, ends that. The statement of the recovery and each refusal name the command. No stored format changes; a node of fbce5825 still ends a suspension by the old rule.
 
-**Cost.** A reboot cannot be told from a restored image. So if a single rebooted disk remains, all earlier keys get 503 until the operator confirms them. So they do if the other holders stop during the recovery and return after reboots.
+**Cost.** A reboot cannot be told from a restored image. So if a single rebooted disk remains, all earlier keys get 503 until the operator confirms them. That includes the last node of three, which restarts once it has lost its heartbeat partners (R18). So they do if the other holders stop during the recovery and return after reboots.
 
-**Tests.** `TestKeysStaySuspendedUntilConfirmedIfNoNodeHoldsTheRevocation`. `TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations` expected that drains, or the return of rebooted nodes, end the suspension. It now confirms the keys, and requires in both cases that the revoked key stays revoked. `TestRightsOnLostBucketDoNotPassToReusedName` and `TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored` reboot every node, and so confirm the keys too.
+**Tests.** `TestKeysStaySuspendedUntilConfirmedIfNoNodeHoldsTheRevocation`. `TestKeysAreSuspendedWhileOnlyStoppedNodesCanHoldRevocations` expected that drains, or the return of rebooted nodes, end the suspension. It now confirms the keys, and requires in both cases that the revoked key stays revoked. `TestRightsOnLostBucketDoNotPassToReusedName` and `TestListsAndUnknownKeysAreUnavailableWhileNodesHaveNotRestored` reboot every node, and so confirm the keys too, as does `TestForceRecoverRebuildsTheSystemBucketOnUnregisteredNodes`.

@@ -42,6 +42,8 @@ func TestForceRecoverRebuildsTheSystemBucketOnUnregisteredNodes(t *testing.T) {
 		require.ElementsMatch(t, []routing.NodeID{"node-4", "node-5"}, started.Destinations)
 		require.NoError(t, getError(operator.WaitForMove(c.ctx, started.Config, nil)))
 	}
+	c.waitForSuccess(operator.ConfirmKeys)
+	c.waitForSuccess(func(ctx context.Context) error { return getError(c.admin.ListKeys(ctx)) })
 	c.requireContent(1, 5)
 }
 
