@@ -55,6 +55,7 @@ const (
 	MethodReplicateTombstones rpc.Method = 86
 	MethodAnnounceNode        rpc.Method = 87 // Its header is an addressbook.Claim.
 	MethodHeartbeat           rpc.Method = 88 // Its header is a continuity.Heartbeat.
+	MethodReadNodeClock       rpc.Method = 93 // Has no header, and returns a ClockReply.
 	MethodReadClock           rpc.Method = 95
 	MethodCommit              rpc.Method = 96
 )

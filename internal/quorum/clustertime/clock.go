@@ -1,0 +1,130 @@
+// Package clustertime gives a node the time by which it dates writes and measures the ages of objects and uploads (B2).
+// Neither comes from its own wall clock alone (journal/designs/cluster-time.md).
+package clustertime
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/reelhouse/reelstore/internal/base/clock"
+)
+
+const (
+	// wallTolerance is the difference from the cluster's time up to which a node uses its own wall clock.
+	wallTolerance = 100 * time.Millisecond
+	// sampleLifetime bounds the drift of the monotonic clock by which a sample advances.
+	sampleLifetime = time.Minute
+	// backwardStepDelay is how long a step back must last before it affects dates. It spans several sampleIntervals, so
+	// that the History of each node that reads the same clocks has the step by then.
+	backwardStepDelay = 3 * sampleInterval
+)
+
+// Reading is the time of one node's wall clock at some moment between two uptimes of the reader.
+type Reading struct {
+	Time               time.Time
+	SentAt, ReceivedAt time.Duration
+}
+
+// estimate is the immutable result of a sample. An offset is a Unix time minus the uptime.
+type estimate struct {
+	sampledAt     time.Duration
+	wallOffset    time.Duration // Of this node's wall clock.
+	medianOffset  time.Duration
+	slowestOffset time.Duration
+	datingOffset  time.Duration // medianOffset, unless resistStepBack resists a step back.
+	isConfirmed   bool          // A majority has agreed on the time in some sample.
+	steppedAt     time.Duration // The uptime since which all clocks have been behind datingOffset, or 0.
+}
+
+// Clock is the median of several nodes' wall clocks, which the monotonic clock advances between samples. It is safe for
+// concurrent use.
+type Clock struct {
+	wall      clock.Clock
+	getUptime func() time.Duration
+	estimate  atomic.Pointer[estimate] // Nil before the first sample.
+
+	mutex            sync.Mutex
+	segments         []segment
+	segmentStartedAt time.Duration // The uptime at the start of the last segment, if estimate is set.
+	hasUnsavedStep   bool
+}
+
+// NewClock returns a Clock without a sample. getUptime is monotonic, and nil selects the time since this call.
+func NewClock(wall clock.Clock, getUptime func() time.Duration) *Clock {
+	if startedAt := time.Now(); getUptime == nil {
+		getUptime = func() time.Duration { return time.Since(startedAt) }
+	}
+	return &Clock{wall: wall, getUptime: getUptime}
+}
+
+func computeOffset(instant time.Time, uptime time.Duration) time.Duration {
+	return time.Duration(instant.UnixNano()) - uptime
+}
+
+func applyOffset(offset, uptime time.Duration) time.Time { return time.Unix(0, int64(offset+uptime)) }
+
+// GetUptime returns the time of the monotonic clock, for a Reading.
+func (c *Clock) GetUptime() time.Duration { return c.getUptime() }
+
+// GetTime returns the date of a write. Before the first sample that is the time of the wall clock.
+func (c *Clock) GetTime() time.Time {
+	now, uptime := c.wall(), c.getUptime()
+	if current := c.estimate.Load(); current != nil && (computeOffset(now, uptime)-current.datingOffset).Abs() > wallTolerance {
+		return applyOffset(current.datingOffset, uptime)
+	}
+	return now
+}
+
+// NeedsSample reports whether no majority has agreed on the time yet, the last sample is old, or the wall clock has jumped since it.
+func (c *Clock) NeedsSample() bool {
+	current, uptime := c.estimate.Load(), c.getUptime()
+	return current == nil || !current.isConfirmed || uptime-current.sampledAt > sampleLifetime ||
+		(computeOffset(c.wall(), uptime)-current.wallOffset).Abs() > wallTolerance
+}
+
+// AddSample takes the readings of a majority of some nodes. It changes the time by as little as their median allows, so
+// the previous time decides between two clocks that disagree. Without one the later clock wins, which expires nothing early.
+func (c *Clock) AddSample(readings []Reading) {
+	var lowOffsets, highOffsets []time.Duration
+	for _, reading := range readings {
+		lowOffsets = append(lowOffsets, computeOffset(reading.Time, reading.ReceivedAt))
+		highOffsets = append(highOffsets, computeOffset(reading.Time, reading.SentAt))
+	}
+	slices.Sort(lowOffsets)
+	slices.Sort(highOffsets)
+	lowerMedian, upperMedian := (len(readings)-1)/2, len(readings)/2
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous, uptime := c.estimate.Load(), c.getUptime()
+	next := &estimate{sampledAt: uptime, wallOffset: computeOffset(c.wall(), uptime), slowestOffset: highOffsets[0]}
+	if previous == nil {
+		next.medianOffset = min(max(next.wallOffset, lowOffsets[upperMedian]), highOffsets[upperMedian])
+	} else {
+		next.medianOffset = min(max(previous.medianOffset, lowOffsets[lowerMedian]), highOffsets[upperMedian])
+	}
+	next.datingOffset, next.isConfirmed = next.medianOffset, lowOffsets[upperMedian]-highOffsets[lowerMedian] <= maxSegmentError
+	if previous != nil && previous.isConfirmed {
+		next.isConfirmed = true
+		next.resistStepBack(previous, highOffsets[len(readings)-1])
+	}
+	c.recordTime(applyOffset(next.medianOffset, uptime), uptime)
+	c.estimate.Store(next)
+}
+
+// resistStepBack keeps the previous datingOffset while the fastest clock confirms it, and for backwardStepDelay after that.
+// A date that is too early would shorten the life of its object.
+func (e *estimate) resistStepBack(previous *estimate, fastestOffset time.Duration) {
+	lowestOffset := previous.datingOffset - maxSegmentError
+	if fastestOffset < lowestOffset {
+		e.steppedAt = cmp.Or(previous.steppedAt, e.sampledAt)
+	}
+	if e.steppedAt != 0 && e.sampledAt-e.steppedAt >= backwardStepDelay {
+		e.steppedAt = 0
+	} else if e.medianOffset < lowestOffset {
+		e.datingOffset = previous.datingOffset
+	}
+}
