@@ -29,6 +29,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
@@ -81,6 +82,8 @@ type Options struct {
 	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
 	// SampleCPU returns the CPU usage of a simulated machine since its last call. It may be nil.
 	SampleCPU func() cpuusage.Sample
+	// GetUptime is the monotonic clock of a simulated machine. It may be nil.
+	GetUptime func() time.Duration
 }
 
 // Node is one running server.
@@ -105,6 +108,8 @@ type Node struct {
 	loopback *loopback
 	repairer atomic.Pointer[replication.Repairer]
 	failures chan error
+
+	clockSampler *clustertime.Sampler
 
 	meter     *keysample.Meter
 	busyShare atomic.Uint64 // The bits of a float64: see recordUtilization.
@@ -183,6 +188,9 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	quorums := &coordinator.Coordinator{Context: n.ctx, Caller: caller, Replicas: n.Replicas, Clock: options.Clock, TokenKey: options.Secret.DeriveKey("write token"),
 		OtherTokenKeys: options.OtherSecrets.DeriveKeys("write token"),
 		GetKnownConfig: func(partitionID routing.PartitionID) *routing.Config { return n.Directory.GetConfig(partitionID) }}
+	if err := n.assembleClock(quorums, mux); err != nil {
+		return nil, err
+	}
 	n.Puller = replication.NewPuller(caller, n.Replicas, options.Logger, n.Store.GetBackgroundBudget())
 	n.Directory, err = directory.Open(directory.Options{Seeds: options.Seeds, Store: n.Store, Replicas: n.Replicas, Caller: caller,
 		Coordinator: quorums, Puller: n.Puller, Clock: options.Clock, Logger: options.Logger, BucketIDKey: options.Secret.DeriveKey("bucket ID"),
@@ -203,6 +211,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Replicas.OnInstall = func(local *replica.Replica) {
 		n.Directory.AdvanceConfig(local.GetConfig())
 		n.Reconfigurer.Observe(local)
+		n.clockSampler.RequestSample()
 	}
 	n.Dispatcher = dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup,
 		GetKnownRoot: n.Directory.GetConfigByName})
@@ -250,7 +259,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		})
 	}
 	return []func(context.Context){n.Directory.Run, exchanger.Run, clients.ExchangeSlowReports, n.Admin.Run, reportUtilization,
-		recoverSources, overdue.Run, imports.Run, n.sendHeartbeats}, nil
+		recoverSources, n.sampleClocks, overdue.Run, imports.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

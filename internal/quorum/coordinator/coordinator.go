@@ -14,6 +14,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -29,6 +30,8 @@ type Coordinator struct {
 	Replicas *replica.Registry
 	Clock    clock.Clock
 	TokenKey []byte
+	// ClusterClock dates writes. Clock only answers the readings of other nodes.
+	ClusterClock *clustertime.Clock
 	// OtherTokenKeys are accepted too. Other nodes issue tokens with them while the cluster secret rotates.
 	OtherTokenKeys [][]byte
 	// GetKnownConfig returns the newest config in this node's copy of the directory, or nil.
@@ -38,7 +41,6 @@ type Coordinator struct {
 
 	catchUps          singleflight.Group
 	completions       singleflight.Group // By instance.
-	clockSamples      sync.Map           // Of clockSample, by the ID of a partition with lifecycle rules.
 	macs              sync.Pool          // Of hash.Hash.
 	waitingBodyBytes  atomic.Int64
 	writeBackBytes    atomic.Int64

@@ -33,6 +33,7 @@ type machine struct {
 	sampleCPU     func() cpuusage.Sample // May be nil.
 	random        random
 	clockOffset   atomic.Int64
+	skippedTime   atomic.Int64 // Unlike clockOffset, it is added to the monotonic clock too.
 	diskFaults    diskFaults
 	process       atomic.Pointer[process] // Nil while stopped.
 	incarnation   atomic.Uint64           // Of the last process that has started.
@@ -60,7 +61,13 @@ type process struct {
 	stopped  chan struct{}
 }
 
-func (m *machine) getTime() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) }
+func (m *machine) getTime() time.Time {
+	return time.Now().Add(time.Duration(m.clockOffset.Load() + m.skippedTime.Load()))
+}
+
+func (m *machine) getUptime() time.Duration {
+	return time.Duration(time.Now().UnixNano() + m.skippedTime.Load())
+}
 
 func (m *machine) getNodeID() routing.NodeID { return routing.NodeID(m.name) }
 
@@ -113,7 +120,7 @@ func (m *machine) launchProcess(isResumed bool) {
 		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitor(m.sessions)}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing, Continuity: started.endpoint.continuity, HeartbeatTransport: started.endpoint, ConnectToCluster: c.createConnector(started.endpoint),
-		ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU,
+		ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU, GetUptime: m.getUptime,
 		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
 			Mark: m.mark, IsSimulation: true, SimulatesResume: isResumed, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}
