@@ -31,7 +31,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 func (s *server) sweepUploads(ctx context.Context) {
 	sweeper := multipart.NewSweeper(multipart.SweeperOptions{
 		NodeID: routing.NodeID(s.config.NodeID), Dispatcher: s.node.Dispatcher, Store: s.node.Store, ListPartitions: s.node.Directory.ListPartitions,
-		Logger: s.logger, Expiry: s.config.MultipartExpiry,
+		Logger: s.logger, Expiry: s.config.MultipartExpiry, ReadClockHistory: s.node.Expiry.Coordinator.ReadClockHistory,
 	})
 	sweeper.Run(ctx)
 }

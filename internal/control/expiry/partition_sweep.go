@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/quorum/consensus"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -30,7 +31,7 @@ type partitionSweep struct {
 	coordinator *coordinator.Coordinator
 	config      *routing.Config
 	rules       lifecycle.Rules
-	now         time.Time
+	history     clustertime.History
 	day         time.Duration
 
 	deletedCount, removedCount atomic.Int64
@@ -53,7 +54,7 @@ type listedKey struct {
 
 func (p *partitionSweep) isDue(c *lifecycle.Candidate) bool {
 	rule, expiresAt := p.rules.FindExpiry(c, p.day)
-	return rule != nil && !expiresAt.After(p.now)
+	return rule != nil && p.history.ComputeRemaining(c.Since, expiresAt) <= 0
 }
 
 // expireKeys goes on after the failure of a key, so that a damaged one does not block the others. It returns the first error.

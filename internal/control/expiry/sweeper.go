@@ -61,18 +61,18 @@ func (s *Sweeper) sweepDuePartitions(ctx context.Context) {
 // findTurn offsets the turns by the partition's ID, which spreads a node's sweeps over the day.
 func (s *Sweeper) findTurn(config *routing.Config) (current turn, isOwn bool) {
 	duration := uint64(s.Day / routing.CopyCount)
-	current = turn{(uint64(s.Coordinator.Clock().UnixNano()) + uint64(config.PartitionID)%uint64(s.Day)) / duration, config.StateVersion}
+	current = turn{(uint64(s.Coordinator.ClusterClock.GetTime().UnixNano()) + uint64(config.PartitionID)%uint64(s.Day)) / duration, config.StateVersion}
 	source := &config.Sources[current.number%uint64(len(config.Sources))]
 	return current, source.NodeID == s.NodeID && source.ServesClients()
 }
 
-// SweepPartition deletes what the rules of config have expired in its interval, by the time of its sources' clocks.
+// SweepPartition deletes what the rules of config have expired in its interval (B2).
 func (s *Sweeper) SweepPartition(ctx context.Context, config *routing.Config) error {
-	bounds, err := s.Coordinator.ReadClocks(ctx, config)
+	history, err := s.Coordinator.ReadClockHistory(ctx, config)
 	if err != nil {
 		return err
 	}
-	sweep := partitionSweep{coordinator: s.Coordinator, config: config, rules: lifecycle.Decode(config.Settings.Lifecycle), now: bounds.Earliest, day: s.Day}
+	sweep := partitionSweep{coordinator: s.Coordinator, config: config, rules: lifecycle.Decode(config.Settings.Lifecycle), history: history, day: s.Day}
 	err = sweep.expireKeys(ctx)
 	if deletedCount, removedCount := sweep.deletedCount.Load(), sweep.removedCount.Load(); deletedCount+removedCount > 0 {
 		s.Logger.Info("lifecycle rules applied", "bucket", config.Name, "interval", config.Interval.String(), "deleted_objects", deletedCount, "removed_versions", removedCount)

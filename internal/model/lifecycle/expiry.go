@@ -33,9 +33,12 @@ func (r *Rule) matches(c *Candidate) bool {
 	return true
 }
 
-// addDays rounds up to a midnight in UTC, as Amazon S3 does. The short days of a test have none.
 func addDays(since time.Time, count int, day time.Duration) time.Time {
-	instant := since.Add(time.Duration(count) * day)
+	return RoundUpToMidnight(since.Add(time.Duration(count)*day), day)
+}
+
+// RoundUpToMidnight rounds the deadline of a rule up to a midnight in UTC, as Amazon S3 does. The short days of a test have none.
+func RoundUpToMidnight(instant time.Time, day time.Duration) time.Time {
 	if day != Day {
 		return instant
 	}

@@ -6,29 +6,19 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-// Lifecycle rules compare times, so one wrong clock must decide neither an object's time nor that of its expiry (B2).
-
-const (
-	// lastClockTimeout is how long a quorum's readings wait for the others.
-	lastClockTimeout = 10 * time.Millisecond
-	// clockSampleLifetime bounds the drift of the monotonic clock by which a sample advances.
-	clockSampleLifetime = time.Minute
-)
+// lastClockTimeout is how long a quorum's readings wait for the others.
+const lastClockTimeout = 10 * time.Millisecond
 
 // ClockBounds enclose the real time, unless two of the sources' clocks are wrong.
 type ClockBounds struct {
 	Earliest, Latest time.Time
 	Slowest          time.Time // The lowest reading, which may be wrong.
-}
-
-type clockSample struct {
-	latest    int64
-	sampledAt time.Time // Only its monotonic reading counts.
 }
 
 // RegisterClock adds the handler that ReadClocks calls.
@@ -40,10 +30,19 @@ func (c *Coordinator) RegisterClock(mux *wire.Mux) {
 
 // ReadClocks asks the sources of config, and needs a quorum.
 func (c *Coordinator) ReadClocks(ctx context.Context, config *routing.Config) (ClockBounds, error) {
+	readings, err := c.gatherReadings(ctx, config)
+	if err != nil {
+		return ClockBounds{}, err
+	}
+	slices.SortFunc(readings, func(first, second clustertime.Reading) int { return first.Time.Compare(second.Time) })
+	return ClockBounds{Earliest: readings[max(len(readings)-2, 0)].Time, Latest: readings[min(len(readings)-1, 1)].Time, Slowest: readings[0].Time}, nil
+}
+
+func (c *Coordinator) gatherReadings(ctx context.Context, config *routing.Config) (readings []clustertime.Reading, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var timer *time.Timer
-	targets := config.GetMembers()
+	targets, sentAt := config.GetMembers(), c.ClusterClock.GetUptime()
 	replies, err := peer.Gather(ctx, c.Caller, peer.Request{Config: config, Targets: targets, Method: wire.MethodReadClock, Message: new(wire.NewFence(config))},
 		func(replies *peer.Replies[wire.ClockReply]) bool {
 			if timer == nil && config.HasQuorum(replies.Voters) {
@@ -52,50 +51,44 @@ func (c *Coordinator) ReadClocks(ctx context.Context, config *routing.Config) (C
 			return timer != nil && replies.Responders|replies.Failed == targets
 		})
 	if timer == nil {
-		return ClockBounds{}, err
+		return nil, err
 	}
-	var times []int64
+	receivedAt := c.ClusterClock.GetUptime()
 	for index := range replies.Responders.All() {
-		times = append(times, replies.Messages[index].Time)
+		readings = append(readings, clustertime.Reading{Time: time.Unix(0, replies.Messages[index].Time), SentAt: sentAt, ReceivedAt: receivedAt})
 	}
-	slices.Sort(times)
-	return ClockBounds{Earliest: time.Unix(0, times[max(len(times)-2, 0)]), Latest: time.Unix(0, times[min(len(times)-1, 1)]),
-		Slowest: time.Unix(0, times[0])}, nil
+	return readings, nil
 }
 
-func (c *Coordinator) findClockSample(config *routing.Config) (sample clockSample, isFound bool) {
-	stored, _ := c.clockSamples.Load(config.PartitionID)
-	sample, isFound = stored.(clockSample)
-	return sample, isFound
-}
-
-// needsClockSample reports whether a write must call refreshClockSample before createDraftToken.
+// needsClockSample reports whether a write must call refreshClockSample before createDraftToken. That is rare, because
+// the node samples in the background. The system bucket has no rules and no versions, and is written before that can start.
 func (c *Coordinator) needsClockSample(config *routing.Config) bool {
-	if config.Settings.Lifecycle == "" {
-		return false
-	}
-	sample, isFound := c.findClockSample(config)
-	return !isFound || time.Since(sample.sampledAt) > clockSampleLifetime
+	return config.PartitionID != routing.SystemBucketID && c.ClusterClock.NeedsSample()
 }
 
+// refreshClockSample takes a sample from the sources of config if the background has failed to, so that no partition
+// depends on the sources of another.
 func (c *Coordinator) refreshClockSample(ctx context.Context, config *routing.Config) error {
 	if !c.needsClockSample(config) {
 		return nil
 	}
-	bounds, err := c.ReadClocks(ctx, config)
+	readings, err := c.gatherReadings(ctx, config)
 	if err == nil {
-		c.clockSamples.Store(config.PartitionID, clockSample{bounds.Latest.UnixNano(), time.Now()})
+		c.ClusterClock.AddSample(readings)
 	}
 	return err
 }
 
-// getWriteTime returns this node's time, unless the bucket has lifecycle rules and the other sources show that to be slow.
+// ReadClockHistory returns the History by which a sweep of config decides what is due.
+func (c *Coordinator) ReadClockHistory(ctx context.Context, config *routing.Config) (clustertime.History, error) {
+	err := c.refreshClockSample(ctx, config)
+	return c.ClusterClock.GetHistory(), err
+}
+
+// getWriteTime returns the date of a write in the partition of config.
 func (c *Coordinator) getWriteTime(config *routing.Config) int64 {
-	now := c.Clock().UnixNano()
-	if config.Settings.Lifecycle == "" {
-		return now
-	} else if sample, isFound := c.findClockSample(config); isFound {
-		return max(now, sample.latest+int64(time.Since(sample.sampledAt)))
+	if config.PartitionID == routing.SystemBucketID {
+		return c.Clock().UnixNano()
 	}
-	return now
+	return c.ClusterClock.GetTime().UnixNano()
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -212,13 +213,20 @@ func TestInterruptedAbortFreesItsChunksWithinTenMinutes(t *testing.T) {
 }
 
 func TestWallClockJumpDoesNotExpireAnUpload(t *testing.T) {
-	for name, retention := range map[string]time.Duration{"running sweeper": DefaultExpiry, "restarted sweeper": 24 * time.Hour} {
+	const retention = DefaultExpiry
+	for name, isRunning := range map[string]bool{"running sweeper": true, "restarted sweeper": false} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(f *fixture) {
 				var uptime time.Duration
-				sweeper := NewSweeper(SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListPartitions: f.node.Directory.ListPartitions,
-					Clock: func() time.Time { return time.Now().Add(10 * DefaultExpiry) }, GetUptime: func() time.Duration { return uptime }})
-				if retention == DefaultExpiry {
+				options := SweeperOptions{NodeID: "n1", Dispatcher: f.Dispatcher, Store: f.node.Store, ListPartitions: f.node.Directory.ListPartitions,
+					Clock: func() time.Time { return time.Now().Add(10 * DefaultExpiry) }, GetUptime: func() time.Duration { return uptime }}
+				if !isRunning { // Another source has the right time.
+					options.ReadClockHistory = func(context.Context, *routing.Config) (clustertime.History, error) {
+						return clustertime.History{Now: options.Clock(), Slowest: time.Now().Add(uptime)}, nil
+					}
+				}
+				sweeper := NewSweeper(options)
+				if isRunning {
 					sweeper.Sweep(f.Context())
 				}
 				f.createUpload("open", "a")

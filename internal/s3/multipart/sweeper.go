@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/model/lifecycle"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/quorum/clustertime"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -28,8 +29,6 @@ const (
 	// decisionGrace is how long the Sweeper leaves a decided upload to the call that decided it.
 	decisionGrace = time.Minute
 	scanPageSize  = 1000
-	// An upload that predates the Sweeper's first look at its source is kept for at least Expiry divided by this.
-	minRetentionDivisor = 7
 )
 
 // LocalStore is the part of *storage.Store that the Sweeper reads.
@@ -49,6 +48,8 @@ type SweeperOptions struct {
 	Logger         *slog.Logger
 	Expiry         time.Duration // The age at which an open upload is aborted, unless a lifecycle rule selects it.
 	Day            time.Duration // The unit of lifecycle rules. The default is lifecycle.GetDay().
+	// ReadClockHistory tells the ages of uploads (B2). nil takes Clock to be right.
+	ReadClockHistory func(context.Context, *routing.Config) (clustertime.History, error)
 }
 
 // Sweeper aborts abandoned uploads, finishes decided ones, and deletes leftover records and parts, in the partitions of
@@ -82,6 +83,11 @@ func NewSweeper(options SweeperOptions) *Sweeper {
 	if options.Clock == nil {
 		options.Clock = time.Now
 	}
+	if options.ReadClockHistory == nil {
+		options.ReadClockHistory = func(context.Context, *routing.Config) (clustertime.History, error) {
+			return clustertime.History{Now: options.Clock(), Slowest: options.Clock()}, nil
+		}
+	}
 	if startedAt := time.Now(); options.GetUptime == nil {
 		options.GetUptime = func() time.Duration { return time.Since(startedAt) }
 	}
@@ -111,7 +117,7 @@ func (s *Sweeper) Sweep(ctx context.Context) {
 			swept[source.ID] = last
 			continue
 		}
-		sweep := partitionSweep{Sweeper: s, config: config, source: source.ID, now: s.options.Clock(), uptime: uptime, isFirst: !isKnown,
+		sweep := partitionSweep{Sweeper: s, config: config, source: source.ID, uptime: uptime, isFirst: !isKnown,
 			previousTimers: last.timers, timers: map[timerKey]time.Duration{}, rules: lifecycle.Decode(config.Settings.Lifecycle)}
 		if err := sweep.sweepPartition(ctx); err == nil {
 			swept[source.ID] = sweptSource{head: head, stateVersion: config.StateVersion, dueAt: sweep.dueAt, timers: sweep.timers}
@@ -131,7 +137,7 @@ type partitionSweep struct {
 	config                 *routing.Config
 	source                 routing.SourceID
 	rules                  lifecycle.Rules
-	now                    time.Time
+	history                clustertime.History
 	uptime                 time.Duration
 	isFirst                bool                       // No sweep of the source has ended before.
 	dueAt                  time.Duration              // The uptime of the earliest work that is not yet due, or 0.
@@ -152,30 +158,43 @@ func (p *partitionSweep) advanceTimer(key timerKey, duration time.Duration) time
 	return p.timers[key] - p.uptime
 }
 
-// computeExpiryDelay returns the time until an upload expires. A wall clock that is ahead does not shorten it, because it
-// is also measured in uptime from the upload's first sighting.
-func (p *partitionSweep) computeExpiryDelay(name Name) time.Duration {
-	expiry := cmp.Or(p.rules.FindUploadLifetime(name.Key, p.options.Day), p.options.Expiry)
-	remaining, retention := name.GetCreationTime().Add(expiry).Sub(p.now), expiry
-	if p.isFirst {
-		retention = min(max(remaining, expiry/minRetentionDivisor), expiry)
+// computeExpiryDelay returns the time until an upload expires. Its ID has the date of one gateway's clock, which may be slow. So
+// its lifetime is also measured from its first sighting or, if it predates this Sweeper, from the date of its record.
+func (p *partitionSweep) computeExpiryDelay(name Name, modifiedAt int64) time.Duration {
+	createdAt, ruleLifetime := name.GetCreationTime(), p.rules.FindUploadLifetime(name.Key, p.options.Day)
+	lifetime := cmp.Or(ruleLifetime, p.options.Expiry)
+	deadline, retention := createdAt.Add(lifetime), lifetime
+	if ruleLifetime != 0 {
+		deadline = lifecycle.RoundUpToMidnight(deadline, p.options.Day)
 	}
-	return max(remaining, p.advanceTimer(timerKey{id: name.ID, lifetime: expiry}, retention))
+	if p.isFirst {
+		retention = min(p.computeRemaining(modifiedAt, lifetime), lifetime)
+	}
+	return max(p.history.ComputeRemaining(createdAt, deadline), p.advanceTimer(timerKey{id: name.ID, lifetime: lifetime}, retention))
+}
+
+// computeRemaining returns the time until a record with modifiedAt has reached an age of lifetime.
+func (p *partitionSweep) computeRemaining(modifiedAt int64, lifetime time.Duration) time.Duration {
+	since := time.Unix(0, modifiedAt)
+	return p.history.ComputeRemaining(since, since.Add(lifetime))
 }
 
 // computeRecordDelay returns the time until a version of an upload's record needs work.
-func (p *partitionSweep) computeRecordDelay(name Name, current state, version object.Version) time.Duration {
+func (p *partitionSweep) computeRecordDelay(name Name, current state, version object.Version, modifiedAt int64) time.Duration {
 	if current == stateCompleted {
 		return p.advanceTimer(timerKey{id: name.ID, version: version}, completedRetention)
 	}
-	expiryDelay := p.computeExpiryDelay(name) // This timer continues while the upload is decided.
+	expiryDelay := p.computeExpiryDelay(name, modifiedAt) // This timer continues while the upload is decided.
 	if current == stateDecided {
 		return p.advanceTimer(timerKey{id: name.ID, version: version}, decisionGrace)
 	}
 	return expiryDelay
 }
 
-func (p *partitionSweep) sweepPartition(ctx context.Context) error {
+func (p *partitionSweep) sweepPartition(ctx context.Context) (err error) {
+	if p.history, err = p.options.ReadClockHistory(ctx, p.config); err != nil {
+		return err
+	}
 	unfinished := map[Name]bool{} // The uploads that are open or decided in this copy.
 	recordsErr := p.scanRows(storage.ScanOptions{Prefix: object.UploadPrefix}, func(row *wire.Row) (string, error) {
 		name, isValid := parseHiddenKey(p.config.Name, row.Key)
@@ -226,17 +245,17 @@ func (p *partitionSweep) scanRows(options storage.ScanOptions, visit func(*wire.
 }
 
 func (p *partitionSweep) sweepRecord(ctx context.Context, name Name, row *wire.Row) error {
-	if !p.isDue(p.computeRecordDelay(name, state(row.PartCount), row.Version)) {
+	if !p.isDue(p.computeRecordDelay(name, state(row.PartCount), row.Version, row.ModifiedAt)) {
 		return nil
 	}
 	upload, err := p.service.readUpload(ctx, name)
 	switch {
 	case errors.Is(err, ErrNoSuchUpload):
 		return nil
-	case err != nil || !p.isDue(p.computeRecordDelay(name, upload.getState(), upload.record.Version)):
+	case err != nil || !p.isDue(p.computeRecordDelay(name, upload.getState(), upload.record.Version, upload.record.ModifiedAt)):
 	case upload.getState() == stateDecided:
 		_, err = p.service.finishDecision(ctx, upload, nil)
-		if err != nil && p.isDue(max(p.computeExpiryDelay(name), time.Unix(0, upload.record.ModifiedAt).Add(p.options.Expiry).Sub(p.now))) {
+		if err != nil && p.isDue(max(p.computeExpiryDelay(name, upload.record.ModifiedAt), p.computeRemaining(upload.record.ModifiedAt, p.options.Expiry))) {
 			err = p.service.expireUpload(ctx, upload, p.config.StateVersion)
 		} else if wire.GetCode(err) == wire.CodeOutcomeUnknown {
 			p.dueAt, err = p.uptime+1, nil // One undecidable upload must not block the others.

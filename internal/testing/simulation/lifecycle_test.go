@@ -33,10 +33,12 @@ func (s *scenario) setRules(rules ...lifecycle.Rule) {
 	time.Sleep(commitTime)
 }
 
-// advanceClocks changes the clocks of names, or of all machines if there are none.
+// advanceClocks changes the wall clocks of names. Without names, it lets offset pass on all clocks of all machines.
 func (s *scenario) advanceClocks(offset time.Duration, names ...string) {
 	if len(names) == 0 {
-		names = s.names
+		for _, name := range s.names {
+			s.getMachine(name).skippedTime.Add(int64(offset))
+		}
 	}
 	for _, name := range names {
 		s.getMachine(name).clockOffset.Add(int64(offset))

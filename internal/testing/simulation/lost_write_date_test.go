@@ -33,7 +33,7 @@ func TestDateOfLostWriteDoesNotValidateKeptObject(t *testing.T) {
 	owner := s.createKey(mainBucket, adminapi.RightAdmin)
 	kept, stale := s.writeUnrecordedEntry("c", false), s.startGateway("g")
 	stale.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, time.Minute))
-	s.getMachine("a").clockOffset.Store(int64(time.Minute))
+	s.skewDates("a", time.Minute)
 	lostDate := formatHTTPDate(s.loseOverwrite(), 0)
 	s.moveSource("d", "f") // Replaces the move record of the recovery.
 	for _, g := range []gateway{stale, s.startGateway("c")} {

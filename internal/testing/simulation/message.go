@@ -113,6 +113,7 @@ var methodTypes = map[rpc.Method]methodType{
 	wire.MethodGetVersion:       describeMethod[wire.GetVersionRequest, wire.GetVersionReply]("GetVersion"),
 	wire.MethodChangeVersion:    describeMethod[wire.ChangeVersionRequest, wire.ChangeVersionReply]("ChangeVersion"),
 	wire.MethodReadClock:        describeMethod[wire.Fence, wire.ClockReply]("ReadClock"),
+	wire.MethodReadNodeClock:    describeMethod[struct{}, wire.ClockReply]("ReadNodeClock"),
 	wire.MethodWatch:            describeMethod[wire.WatchRequest, wire.WatchReply]("Watch"),
 	wire.MethodExport:           describeMethod[wire.ExportRequest, wire.GetReply]("Export"),
 	wire.MethodListRows:         describeMethod[wire.ListRowsRequest, wire.ListReply]("ListRows"),

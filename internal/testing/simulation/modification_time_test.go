@@ -54,7 +54,7 @@ func TestOverwriteThroughSlowerClockHasLaterDate(t *testing.T) {
 	}
 	for _, skew := range []time.Duration{time.Minute, 5 * time.Hour} {
 		runScenario(t, func(s *scenario) {
-			s.getMachine("a").clockOffset.Store(int64(skew))
+			s.skewDates("a", skew)
 			for firstName, writeFirst := range writers {
 				for secondName, writeSecond := range writers {
 					key := fmt.Sprintf("%s, then %s", firstName, secondName)
@@ -90,7 +90,7 @@ func TestSecondWriteInOneSecondHasAmbiguousDate(t *testing.T) {
 // The second write has its token before the first is stored. It loses that instance, and takes its time from the winner.
 func TestOverlappingWritesHaveTimesInVersionOrder(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.getMachine("a").clockOffset.Store(int64(time.Minute))
+		s.skewDates("a", time.Minute)
 		overlapping := s.newBlindPut()
 		overlapping.delay = 200 * time.Millisecond
 		waitForWrite := startCall(func() error { return s.newClientVia(time.Second, "b").writeObject(overlapping) })

@@ -18,7 +18,7 @@ func (s *scenario) isDateShared(first, second write) bool {
 	second.delay = 200 * time.Millisecond
 	waitForWrite := startCall(func() error { return s.newClientVia(time.Second, "b").writeObject(second) })
 	time.Sleep(100 * time.Millisecond)
-	s.getMachine("a").clockOffset.Store(int64(-150 * time.Millisecond)) // Its timestamp is the lower one.
+	s.skewDates("a", -150*time.Millisecond) // Its timestamp is the lower one.
 	cached := s.writeVia("a", first)
 	require.NoError(s.t, waitForWrite())
 	current := s.readEntry(testKey)
@@ -44,7 +44,7 @@ func TestDateOfOverwrittenWriteDoesNotValidateItsSuccessor(t *testing.T) {
 		var predecessor, successor *object.Entry
 		result, err := s.newClientVia(time.Second, "b").dispatcher.Write(s.t.Context(), mainBucket, &entry, []byte("body"),
 			dispatch.WriteOptions{BeforeStore: sync.OnceValue(func() error {
-				s.getMachine("a").clockOffset.Store(int64(-500 * time.Millisecond))
+				s.skewDates("a", -500*time.Millisecond)
 				predecessor, successor = s.writeVia("a", s.newPut(testKey)), s.writeVia("b", s.newPut(testKey))
 				return nil
 			})})

@@ -40,7 +40,7 @@ func TestDateOfDeletedBucketDoesNotValidateLaterObject(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) {
-				s.getMachine("a").clockOffset.Store(int64(test.clockLead))
+				s.skewDates("a", test.clockLead)
 				waitForNextSecond()
 				time.Sleep(test.clockLead % time.Second)
 				deleted := s.writeUnrecordedEntry("a", false)
@@ -77,7 +77,7 @@ func TestDateOfLostWriteDoesNotValidateWriteAfterForcedRecovery(t *testing.T) {
 		s.healCluster()
 		// The clock of c returns to the second of the recovery, in which a lost write may have been acknowledged.
 		lost := &object.Entry{ModifiedAt: s.getConfig().Move.RequestedAt}
-		s.getMachine("c").clockOffset.Store(int64(time.Until(time.Unix(0, lost.ModifiedAt).Truncate(time.Second))))
+		s.skewDates("c", time.Until(time.Unix(0, lost.ModifiedAt).Truncate(time.Second)))
 		s.requireOutdatedDate(lost, s.writeUnrecordedEntry("c", false))
 	})
 }
