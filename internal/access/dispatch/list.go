@@ -35,6 +35,12 @@ type ListOptions struct {
 	Partition *routing.Config
 }
 
+// NewProbeListOptions selects a listing that asks a quorum of the partition of key. It starts after every key with its prefix, so
+// it does not wait for an import (R24).
+func NewProbeListOptions(key string) ListOptions {
+	return ListOptions{Prefix: "\x01", StartAfter: max(key, "\x02"), Limit: 1}
+}
+
 // List returns one page of the live keys of bucket, from as many partitions as it takes to fill it (R16).
 func (d *Dispatcher) List(ctx context.Context, bucket string, options ListOptions) (*wire.ListReply, error) {
 	limit := min(cmp.Or(options.Limit, defaultListLimit), wire.MaxListLimit)
