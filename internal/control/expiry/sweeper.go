@@ -15,8 +15,8 @@ import (
 
 const maxPollInterval = time.Minute
 
-// Sweeper sweeps the partitions of which its node is a source. The sources take turns, so each sweeps once a day, and one
-// that is down delays nothing by more than a third of a day. Concurrent sweeps are harmless (B1).
+// Sweeper sweeps the partitions of which its node is a source. The sources take turns, so each sweeps once a day, and the
+// next one takes the turn of one that is down. Concurrent sweeps are harmless (B1).
 type Sweeper struct {
 	NodeID      routing.NodeID
 	Replicas    *replica.Registry
@@ -44,8 +44,8 @@ func (s *Sweeper) sweepDuePartitions(ctx context.Context) {
 		if config.Settings.Lifecycle == "" || config.Status != routing.StatusOpen || config.Settings.Site.Role != routing.RolePrimary || config.IsView() {
 			continue
 		}
-		current, isOwn := s.findTurn(config)
-		if isOwn && s.finished[config.PartitionID] != current {
+		current := s.findTurn(config)
+		if s.finished[config.PartitionID] != current && s.isOwnTurn(ctx, config, current) {
 			if err := s.SweepPartition(ctx, config); err != nil {
 				if ctx.Err() == nil {
 					s.Logger.Warn("a lifecycle sweep failed and will be retried", "bucket", config.Name, "interval", config.Interval.String(), "error", err)
@@ -59,11 +59,24 @@ func (s *Sweeper) sweepDuePartitions(ctx context.Context) {
 }
 
 // findTurn offsets the turns by the partition's ID, which spreads a node's sweeps over the day.
-func (s *Sweeper) findTurn(config *routing.Config) (current turn, isOwn bool) {
-	duration := uint64(s.Day / routing.CopyCount)
-	current = turn{(uint64(s.Coordinator.ClusterClock.GetTime().UnixNano()) + uint64(config.PartitionID)%uint64(s.Day)) / duration, config.StateVersion}
-	source := &config.Sources[current.number%uint64(len(config.Sources))]
-	return current, source.NodeID == s.NodeID && source.ServesClients()
+func (s *Sweeper) findTurn(config *routing.Config) turn {
+	now := uint64(s.Coordinator.ClusterClock.GetTime().UnixNano())
+	return turn{(now + uint64(config.PartitionID)%uint64(s.Day)) / uint64(s.Day/routing.CopyCount), config.StateVersion}
+}
+
+// isOwnTurn reports whether this node is the first source, from that of current on, that serves clients and answers.
+func (s *Sweeper) isOwnTurn(ctx context.Context, config *routing.Config, current turn) bool {
+	var preceding routing.Set
+	for offset := range uint64(len(config.Sources)) {
+		index := int((current.number + offset) % uint64(len(config.Sources)))
+		if source := &config.Sources[index]; !source.ServesClients() {
+			continue
+		} else if source.NodeID == s.NodeID {
+			return s.Coordinator.Caller.SelectResponsive(ctx, config, preceding) == 0
+		}
+		preceding |= routing.NewSet(index)
+	}
+	return false
 }
 
 // SweepPartition deletes what the rules of config have expired in its interval (B2).
