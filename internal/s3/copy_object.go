@@ -125,6 +125,7 @@ func (r *request) runObjectCopy() (*xmlDocument, error) {
 		}
 		entry, err := r.writeCopy(source, attributes, algorithm, condition)
 		if err == nil {
+			r.copied = &entry
 			return createCopyDocument("CopyObjectResult", &entry, getStoredChecksum(entry.Attributes)), nil
 		} else if !isReplaceable || !isKeyChanged(err) {
 			return nil, err

@@ -50,7 +50,8 @@ type request struct {
 	selector    wire.VersionSelector // Of the parameter versionId.
 	// versionID and sourceVersionID are reported with a success, unless they are "".
 	versionID, sourceVersionID string
-	hostBucket                 string // Equal to bucket with virtual-host addressing, and "" otherwise.
+	copied                     *object.Entry // The object that a CopyObject has written, or nil.
+	hostBucket                 string        // Equal to bucket with virtual-host addressing, and "" otherwise.
 
 	claim              signature.Claim
 	caller             directory.Caller
