@@ -57,6 +57,8 @@ func (r *request) serveCopy(key string, run func(*request) (*xmlDocument, error)
 		r.versionID, r.sourceVersionID = detached.versionID, detached.sourceVersionID
 		if r.configVersion = detached.configVersion; result.err != nil {
 			return result.err
+		} else if detached.copied != nil {
+			r.setExpirationHeader(detached.copied)
 		}
 		return r.writeDocument(result.document)
 	case <-time.After(interval):

@@ -104,6 +104,9 @@ func (r *request) completeUpload() error {
 		return err
 	}
 	r.versionID = formatWrittenVersionID(r.key, &result.VersionState)
+	if result.ModifiedAt != 0 {
+		r.setExpirationHeader(&object.Entry{Size: result.Size, ModifiedAt: result.ModifiedAt, Attributes: result.Attributes})
+	}
 	document := r.startObjectResult("CompleteMultipartUploadResult", result.ETag)
 	document.addChecksum(getStoredChecksum(result.Attributes))
 	return r.writeDocument(document)

@@ -35,6 +35,15 @@ func TestLifecycleRulesReturnAsSent(t *testing.T) {
 	written, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: &bucket, Key: aws.String("logs/1"), Body: strings.NewReader("body"), Tagging: aws.String("a=%3Cb%3E")})
 	require.NoError(t, err)
 	require.Contains(t, *written.Expiration, `rule-id="all%20filters"`)
+	copied, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &bucket, Key: aws.String("logs/2"), CopySource: aws.String(bucket + "/logs/1")})
+	require.NoError(t, err)
+	completed, err := client.CompleteMultipartUpload(ctx,
+		uploadParts(t, client, s3.CreateMultipartUploadInput{Bucket: &bucket, Key: aws.String("logs/3"), Tagging: aws.String("a=%3Cb%3E")}, []byte("body")))
+	require.NoError(t, err)
+	for key, reported := range map[string]*string{"logs/2": copied.Expiration, "logs/3": completed.Expiration} {
+		require.NotNil(t, reported, key)
+		require.Equal(t, requireVersion(t, bucket, key, nil, "body").Expiration, reported, key)
+	}
 	_, err = client.DeleteBucketLifecycle(ctx, &s3.DeleteBucketLifecycleInput{Bucket: &bucket})
 	require.NoError(t, err)
 	require.Nil(t, requireVersion(t, bucket, "logs/1", nil, "body").Expiration)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -32,9 +33,10 @@ type CompleteOptions struct {
 
 // Result describes the object that an upload created.
 type Result struct {
-	ETag         string
-	Attributes   []object.Attribute
-	VersionState object.VersionState // Zero unless the bucket has versioning.
+	ETag             string
+	Attributes       []object.Attribute
+	VersionState     object.VersionState // Zero unless the bucket has versioning.
+	Size, ModifiedAt int64               // Both are 0 if an earlier release has decided the upload.
 }
 
 // Complete creates the object from the referenced parts. A repeated call with the same parts returns the same result and
@@ -87,7 +89,11 @@ func (s *Service) Complete(ctx context.Context, name Name, references []PartRefe
 			upload, err = s.finishDecision(ctx, upload, own)
 		case upload.record.GetAttribute(eTagAttribute) == eTag:
 			_, token, _ := wire.DecodeUploadDecision(name.Key, &upload.record) // A record without a token predates versioning.
-			return Result{ETag: eTag, Attributes: upload.GetAttributes(), VersionState: object.DecodeVersionState(token.VersionState)}, nil
+			result := Result{ETag: eTag, Attributes: upload.GetAttributes(), VersionState: object.DecodeVersionState(token.VersionState)}
+			if size, err := strconv.ParseInt(upload.record.GetAttribute(sizeAttribute), 10, 64); err == nil {
+				result.Size, result.ModifiedAt = size, token.ModifiedAt
+			}
+			return result, nil
 		default:
 			return Result{}, createNoSuchUploadError(name)
 		}

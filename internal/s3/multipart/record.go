@@ -31,6 +31,7 @@ const (
 // Attributes of a record. The colon keeps them apart from the object's, which are HTTP header names.
 const (
 	eTagAttribute         = ":etag"
+	sizeAttribute         = ":size"          // Of the object. Records of earlier releases lack it.
 	createdCountAttribute = ":created-count" // How many of the object's attributes date from Create.
 )
 
@@ -105,6 +106,7 @@ func (u *Upload) createDecidedRecord(entry *object.Entry, token wire.Token) obje
 	return object.Entry{Key: u.record.Key, PartCount: uint32(stateDecided), Size: entry.Size, MD5: entry.MD5, Extents: entry.Extents,
 		Attributes: append(slices.Clone(entry.Attributes),
 			object.Attribute{Name: eTagAttribute, Value: entry.GetETag()},
+			object.Attribute{Name: sizeAttribute, Value: strconv.FormatInt(entry.Size, 10)},
 			object.Attribute{Name: createdCountAttribute, Value: strconv.Itoa(len(u.record.Attributes))},
 			object.Attribute{Name: object.UploadTokenAttribute, Value: base64.StdEncoding.EncodeToString(wire.Encode(&token))})}
 }
