@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ func (s *scenario) loseOverwrite() *object.Entry {
 	s.startMachines("c")
 	s.waitForCheck(func() error { return s.forceRecovery("c", "d", "e") })
 	s.waitForSources("cde")
+	s.waitForCondition("every source has installed that config", func() bool {
+		return !slices.ContainsFunc([]string{"c", "d", "e"}, func(name string) bool { return s.getReplica(name).GetConfig().Version < s.getConfig().Version })
+	})
 	return lost
 }
 
