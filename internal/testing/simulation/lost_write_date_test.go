@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ func (s *scenario) loseOverwrite() *object.Entry {
 	s.startMachines("c")
 	s.waitForCheck(func() error { return s.forceRecovery("c", "d", "e") })
 	s.waitForSources("cde")
+	s.waitForCondition("every source has installed that config", func() bool {
+		return !slices.ContainsFunc([]string{"c", "d", "e"}, func(name string) bool { return s.getReplica(name).GetConfig().Version < s.getConfig().Version })
+	})
 	return lost
 }
 
@@ -33,7 +37,7 @@ func TestDateOfLostWriteDoesNotValidateKeptObject(t *testing.T) {
 	owner := s.createKey(mainBucket, adminapi.RightAdmin)
 	kept, stale := s.writeUnrecordedEntry("c", false), s.startGateway("g")
 	stale.assertStatus(http.StatusNotModified, owner, http.MethodGet, objectPath, "If-Modified-Since", formatHTTPDate(kept, time.Minute))
-	s.getMachine("a").clockOffset.Store(int64(time.Minute))
+	s.skewDates("a", time.Minute)
 	lostDate := formatHTTPDate(s.loseOverwrite(), 0)
 	s.moveSource("d", "f") // Replaces the move record of the recovery.
 	for _, g := range []gateway{stale, s.startGateway("c")} {
