@@ -223,6 +223,7 @@ func (r *request) finishResponse(err error, startedAt time.Time) {
 		r.setHeaderBytes(ConfigVersionHeader, strconv.AppendUint(r.scratch[:0], cmp.Or(r.configVersion, r.config.Version), 10))
 	}
 	r.addCORSHeaders()
+	r.suppressSkewCorrection(startedAt)
 	// With a deadline, fasthttp flushes the response although a pipelined request follows, whose probes must not overtake it.
 	_ = r.http.SetWriteDeadline(time.Now().Add(r.server.options.ClientTimeout)) // On a closed connection, the write fails too.
 	if r.server.countExcessConnections() > 0 {

@@ -22,6 +22,8 @@ const (
 	minBodyStall = 2 * minClientTimeout
 	// maxBufferedBodyBytes exceeds what the sockets of a client and a proxy hold. A client that sends more after a stall had not given up.
 	maxBufferedBodyBytes = 16 << 20
+	// minCorrectedSkew exceeds the error of an SDK's estimate of its clock's skew.
+	minCorrectedSkew = 5 * time.Second
 )
 
 // signing describes a request whose signed date may show a delay.
@@ -126,4 +128,17 @@ func (r *request) getSendTime() time.Time {
 		}
 	}
 	return sentBy
+}
+
+// suppressSkewCorrection keeps an SDK from shifting a clock that is nearly right. The AWS SDK for Go adds the difference between
+// Date and its own time to every later signed date, unless the response has Age. Date has whole seconds and fasthttp caches it, so
+// that would make timely requests look up to 2 s late, and those after a long upload early.
+func (r *request) suppressSkewCorrection(startedAt time.Time) {
+	if !r.Headers.Has("amz-sdk-invocation-id") {
+		return
+	}
+	signedAt, err := time.Parse("20060102T150405Z", r.Headers.Get("x-amz-date"))
+	if err != nil || (r.server.sourceClocks.GetClusterTime().Sub(signedAt)-time.Since(startedAt)).Abs() < minCorrectedSkew {
+		r.setHeader("Age", "0")
+	}
 }
