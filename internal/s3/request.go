@@ -70,7 +70,7 @@ type request struct {
 func (s *Server) acquireRequest(httpCtx *fasthttp.RequestCtx) *request {
 	r := s.requests.Get().(*request)
 	*r = request{Request: r.Request, server: s, http: httpCtx, connection: httpCtx.Conn().(*httpconn.Connection),
-		ctx: context.Background(), operation: unknownOperation}
+		ctx: s.requestContext, operation: unknownOperation}
 	hex.Encode(r.id[:], binary.BigEndian.AppendUint64(make([]byte, 0, 8), rand.Uint64()))
 	httpCtx.Response.Header.DisableNormalizing() // SDKs take the case of a metadata name from its header.
 	return r

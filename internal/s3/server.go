@@ -152,6 +152,10 @@ type Server struct {
 	connectionMemory httpconn.ConnectionMemory
 	// hasAbandonedRequest is set when a client has closed its connection while its request waited.
 	hasAbandonedRequest atomic.Bool
+
+	listener       atomic.Pointer[httpconn.Listener] // Set by Serve.
+	requestContext context.Context                   // Ends with Close.
+	cancelRequests context.CancelFunc
 }
 
 // NewServer returns a Server.
@@ -172,6 +176,7 @@ func NewServer(options Options) *Server {
 	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
 	s.connectionMemory.LimitBytes = int64(max(options.MaxConnections, DefaultMaxConnections)) * httpconn.BaseConnectionBytes
 	s.connectionMemory.Budget = options.MemoryBudget
+	s.requestContext, s.cancelRequests = context.WithCancel(context.Background())
 	s.requests.New = func() any { return &request{server: s} }
 	s.http = &fasthttp.Server{
 		Handler: s.serveRequest, ExpectHandler: s.serveExpectation, ErrorHandler: s.serveMalformedRequest,
@@ -191,6 +196,7 @@ func (s *Server) Serve(listener *net.TCPListener) error {
 	s.updateConnectionLimit()
 	paced := httpconn.NewListener(listener, httpconn.Options{TLS: s.options.TLS, CheckCongestion: s.checkCongestion, ConnectionMemory: &s.connectionMemory,
 		HasFreeDescriptor: s.hasFreeDescriptor, MemoryBytes: cmp.Or(s.options.WaitingMemory, DefaultWaitingMemory), StallTimeout: s.options.ClientTimeout})
+	s.listener.Store(paced)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {

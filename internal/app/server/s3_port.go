@@ -22,6 +22,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		Logger:         s.logger, AuditLog: s.auditLog, OnRequest: s.requests.ObserveS3Request, OnBucketRequest: s.requests.Buckets.ObserveS3Request,
 	})
 	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections
+	s.addCloser(gateway.Close)
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })
 }
 
