@@ -72,9 +72,10 @@ type Options struct {
 	// Continuity gates the new peer connections of Transport and of the node's server, but not those of HeartbeatTransport (R18).
 	Continuity         *continuity.Monitor
 	HeartbeatTransport rpc.Transport
-	Clock              clock.Clock  // Default: time.Now.
-	Logger             *slog.Logger // Default: discard.
-	AuditLog           *audit.Log   // May be nil.
+	IsPeerConnected    func(string) bool // For Continuity. Default: Transport.IsConnected.
+	Clock              clock.Clock       // Default: time.Now.
+	Logger             *slog.Logger      // Default: discard.
+	AuditLog           *audit.Log        // May be nil.
 	Timing             Timing
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
