@@ -7,6 +7,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -23,8 +24,10 @@ const (
 	// proof, and at least minHedgeDelay.
 	hedgeFactor   = 3
 	minHedgeDelay = 20 * time.Millisecond
-	// maxFailedProofCount counts attempts rather than time, so that a pause of the process does not exhaust it. Only a
-	// round for which a connection still waits counts, so that an outage of the network does not exhaust it either.
+	// renewalTimeout is that of the repetition of a heartbeat that has timed out.
+	renewalTimeout = SessionTimeout / 2
+	// maxFailedProofCount ends the wait for partners that all refuse connections. Only a round for which a connection still
+	// waits counts, so that a firewall that rejects all packets does not exhaust it.
 	maxFailedProofCount = 5
 	// maxWaiterGap is the time without a waiting connection after which that count starts again. It exceeds a peer's delay before it dials again.
 	maxWaiterGap = 5 * time.Second
@@ -42,9 +45,10 @@ type Options struct {
 	Transport rpc.Transport // Its connections need no proof.
 	NodeID    routing.NodeID
 	ListNodes func() []routing.Destination
-	// PeerTransport uses a new connection only after Prove. ListPeers returns the addresses of the nodes that share a bucket with this one.
-	PeerTransport rpc.Transport
-	ListPeers     func() map[routing.NodeID]string
+	// PeerTransport uses a new connection only after Prove. IsPeerConnected reports whether it has a connection in use.
+	PeerTransport   rpc.Transport
+	IsPeerConnected func(address string) bool
+	ListPeers       func() map[routing.NodeID]Peer
 	// ResolveAddress returns the current address of a node.
 	ResolveAddress func(nodeID routing.NodeID, listedAddress string) string
 	// OnFailure receives ErrBroken or ErrRolledBack, once.
@@ -59,17 +63,20 @@ type Monitor struct {
 	// waiterCount is the number of calls of Prove that wait for a proof.
 	waiterCount atomic.Int32
 
-	mutex          sync.Mutex
-	state          State
-	nextProof      chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
-	partners       partnerSelector
-	firstSessionAt time.Time // When this process opened its first session.
-	needsFullRound bool
+	mutex             sync.Mutex
+	state             State
+	nextProof         chan struct{} // Closed by a proof that has not begun yet. Nil while nobody waits for one.
+	partners          partnerSelector
+	firstSessionAt    time.Time // When this process opened its first session.
+	needsFullRound    bool
+	renewedAt         time.Time // When a partner last continued a trusted session.
+	abandonedSessions []abandonedSession
 }
 
 // NewMonitor returns a Monitor that continues state, which is zero in a new process.
 func NewMonitor(state State) *Monitor {
-	return &Monitor{state: state.clone(), wakeups: make(chan struct{}, 1), failed: make(chan struct{}), partners: partnerSelector{isOpening: map[routing.NodeID]bool{}}}
+	return &Monitor{state: state.clone(), renewedAt: time.Now(),
+		wakeups: make(chan struct{}, 1), failed: make(chan struct{}), partners: partnerSelector{isOpening: map[routing.NodeID]bool{}}}
 }
 
 // GetState returns a copy of the monitor's memory.
@@ -122,7 +129,7 @@ func (m *Monitor) fail(err error) {
 func (m *Monitor) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodHeartbeat, func(ctx context.Context, _ *rpc.Call, request *Heartbeat) (wire.Reply, error) {
 		if request.SessionID == 0 {
-			return m.serveOpening(ctx, request.OpenerID)
+			return m.serveOpening(ctx, request.OpenerID, request.Number)
 		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
@@ -134,34 +141,12 @@ func (m *Monitor) Register(mux *wire.Mux) {
 	})
 }
 
-// serveOpening needs a proof, so that a node which is about to restart does not become the only partner of another.
-// A node that is still opening its first sessions needs none: two such nodes would both depend on their first partner.
-func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID) (wire.Reply, error) {
-	m.mutex.Lock()
-	needsProof := time.Since(m.firstSessionAt) > heartbeatTimeout
-	if _, isPartner := m.state.Sessions[openerID]; isPartner { // It may have restarted, and the other partners may follow.
-		m.needsFullRound = true
-		m.wake()
-	}
-	m.mutex.Unlock()
-	if needsProof {
-		if err := m.Prove(ctx); err != nil {
-			return wire.Reply{}, wire.NewError(wire.CodeUnavailable, "%v", err)
-		}
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	sessionID := routing.DrawID[uint64]()
-	m.state.PartnerSessions[sessionID] = PartnerSession{ReceivedAt: time.Now()}
-	return wire.Reply{Message: &Heartbeat{SessionID: sessionID}}, nil
-}
-
 // Run sends heartbeats until ctx ends or the monitor fails.
 func (m *Monitor) Run(ctx context.Context, options Options) {
 	var waiting []chan struct{}
 	hedgeDelay := minHedgeDelay
 	var fullRoundAt time.Time // When all partners were last asked.
-	provenAt, failedAt := time.Now(), time.Time{}
+	var failedAt time.Time
 	for failedCount, startedAt := 0, time.Now(); ; {
 		interval, roundStart := min(max(time.Since(startedAt)/4, minInterval), heartbeatInterval), time.Now()
 		m.openSessions(options)
@@ -177,7 +162,7 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		if !needsFullRound && roundStart.Sub(fullRoundAt) < interval {
 			result = m.askOnePartner(ctx, options, sessions, hedgeDelay)
 		}
-		if isCutOff && len(waiting) > 0 && m.waiterCount.Load() > 0 {
+		if isCutOff {
 			fullRoundAt, result = roundStart, m.askPartnersAndPeers(ctx, options, sessions)
 		} else if result < verdictContinuous {
 			fullRoundAt, result = roundStart, m.sendHeartbeats(ctx, options, sessions)
@@ -186,7 +171,7 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		if result == verdictContinuous {
 			m.state.trustSessions(sessions)
 		}
-		hasTrustedSession := m.state.hasTrustedSession()
+		hasTrustedSession, haveAllRefused, renewedAt := m.state.hasTrustedSession(), m.state.haveAllPartnersRefused(), m.renewedAt
 		m.mutex.Unlock()
 
 		wakeups := m.wakeups
@@ -195,13 +180,16 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			for _, proof := range waiting {
 				close(proof)
 			}
-			waiting, failedCount, provenAt = nil, 0, time.Now()
-			hedgeDelay = min(max(hedgeFactor*min(provenAt.Sub(roundStart), provenAt.Sub(fullRoundAt)), minHedgeDelay), heartbeatInterval)
+			waiting, failedCount = nil, 0
+			hedgeDelay = min(max(hedgeFactor*min(time.Since(roundStart), time.Since(fullRoundAt)), minHedgeDelay), heartbeatInterval)
 		case result == verdictDeferred: // Further wakeups would make the other partners count as silent too early.
 			failedCount, wakeups, interval = 0, nil, heartbeatInterval
+		case !hasTrustedSession && !isCutOff && len(sessions) > 0: // The last trusted session has just ended, so the peers are next.
+			m.wake()
 		case len(waiting) > 0 && m.waiterCount.Load() > 0: // Without a new connection, a restart would gain nothing.
 			failedCount, failedAt, wakeups, interval = failedCount+1, time.Now(), nil, heartbeatInterval
-			if failedCount == maxFailedProofCount || !hasTrustedSession || isCutOff && time.Since(provenAt) > SessionTimeout {
+			haveSessionsEnded := !hasTrustedSession || time.Since(renewedAt) > SessionTimeout || haveAllRefused && failedCount >= maxFailedProofCount
+			if isCutOff && haveSessionsEnded {
 				m.fail(fmt.Errorf("%w: %d rounds of heartbeats to %d partners have failed", ErrBroken, failedCount, len(sessions)))
 			}
 		case time.Since(failedAt) > maxWaiterGap:
@@ -234,23 +222,53 @@ func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions m
 }
 
 // sendHeartbeats returns at the first proof or evidence of a rollback, or else once each of sessions has a result.
-func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) (strongest verdict) {
+func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions map[routing.NodeID]Session) verdict {
 	results := make(chan verdict, len(sessions))
 	for partnerID, session := range sessions {
 		request := Heartbeat{SessionID: session.ID, Number: session.AcknowledgedNumber + 1}
-		sendHeartbeat(options, partnerID, session.Address, request, func(reply *Heartbeat) {
+		sendHeartbeat(options, partnerID, session.Address, request, heartbeatTimeout, func(reply *Heartbeat, err error) {
+			if errors.Is(err, rpc.ErrTimeout) {
+				m.renewSession(options, partnerID, session.Address, request)
+			}
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
-			result := m.state.receiveReply(partnerID, request, reply)
-			if result == verdictRolledBack {
-				m.fail(fmt.Errorf("%w: node %s has seen a later state", ErrRolledBack, partnerID))
-			} else if reply != nil && reply.SessionID == 0 {
-				m.wake() // The next partner may restart soon too.
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				m.state.updateSession(partnerID, session.ID, func(refused *Session) { refused.IsRefused = true })
 			}
+			result := m.state.receiveReply(partnerID, request, reply)
+			m.applyVerdict(partnerID, reply, result)
 			results <- result
 		})
 	}
-	for range sessions {
+	return waitForVerdicts(ctx, results, len(sessions))
+}
+
+// renewSession repeats request with a long timeout, so that the session outlasts an overload that delays every reply. The reply is no proof.
+func (m *Monitor) renewSession(options Options, partnerID routing.NodeID, address string, request Heartbeat) {
+	sendHeartbeat(options, partnerID, address, request, renewalTimeout, func(reply *Heartbeat, err error) {
+		if err == nil {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.applyVerdict(partnerID, reply, m.state.receiveLateReply(partnerID, request, reply))
+		}
+	})
+}
+
+// applyVerdict requires the mutex. reply may be nil.
+func (m *Monitor) applyVerdict(partnerID routing.NodeID, reply *Heartbeat, result verdict) {
+	switch {
+	case result == verdictRolledBack:
+		m.fail(fmt.Errorf("%w: node %s has seen a later state", ErrRolledBack, partnerID))
+	case result != verdictNone:
+		m.renewedAt = time.Now()
+	case reply != nil && reply.SessionID == 0:
+		m.wake() // The next partner may restart soon too.
+	}
+}
+
+// waitForVerdicts returns the first proof or evidence of a rollback, or else the strongest of resultCount results.
+func waitForVerdicts(ctx context.Context, results <-chan verdict, resultCount int) (strongest verdict) {
+	for range resultCount {
 		select {
 		case <-ctx.Done():
 			return verdictNone
@@ -263,39 +281,9 @@ func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions 
 	return strongest
 }
 
-// openSessions replaces the partners that are missing. It does not block.
-func (m *Monitor) openSessions(options Options) {
-	var candidates []routing.Destination
-	needsRanking := m.partners.needsRanking(time.Now()) // Only this goroutine changes the ranking.
-	if needsRanking {
-		candidates = rankCandidates(options.NodeID, options.ListNodes())
-	}
-	m.mutex.Lock()
-	if needsRanking {
-		m.partners.setCandidates(candidates, time.Now())
-	}
-	openings, isInitial := m.partners.selectOpenings(&m.state), !m.state.HasOpenedSession
-	m.mutex.Unlock()
-	for _, candidate := range openings {
-		sendHeartbeat(options, candidate.NodeID, candidate.Address, Heartbeat{OpenerID: options.NodeID}, func(reply *Heartbeat) {
-			m.mutex.Lock()
-			defer m.mutex.Unlock()
-			if delete(m.partners.isOpening, candidate.NodeID); reply == nil {
-				m.partners.hasFailed[candidate.NodeID] = true
-				return
-			}
-			if !m.state.HasOpenedSession {
-				m.firstSessionAt = time.Now()
-			}
-			m.state.openSession(candidate, reply.SessionID, isInitial)
-			m.wake()
-		})
-	}
-}
-
-// sendHeartbeat calls done with the reply, or with nil after any error.
-func sendHeartbeat(options Options, nodeID routing.NodeID, listedAddress string, heartbeat Heartbeat, done func(*Heartbeat)) {
-	request := rpc.Request{Method: wire.MethodHeartbeat, Header: wire.Encode(&heartbeat), Timeout: heartbeatTimeout}
+// sendHeartbeat calls done with the reply, or with nil and an error.
+func sendHeartbeat(options Options, nodeID routing.NodeID, listedAddress string, heartbeat Heartbeat, timeout time.Duration, done func(*Heartbeat, error)) {
+	request := rpc.Request{Method: wire.MethodHeartbeat, Header: wire.Encode(&heartbeat), Timeout: timeout}
 	request.Recipient.NodeHash = wire.HashNodeID(nodeID)
 	options.Transport.Send(options.ResolveAddress(nodeID, listedAddress), request, func(response rpc.Response, err error) {
 		reply := new(Heartbeat)
@@ -305,6 +293,6 @@ func sendHeartbeat(options Options, nodeID routing.NodeID, listedAddress string,
 		if err != nil {
 			reply = nil
 		}
-		done(reply)
+		done(reply, err)
 	})
 }

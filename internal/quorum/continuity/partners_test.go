@@ -32,3 +32,26 @@ func TestPartnersSpreadOverNodesAndZones(t *testing.T) {
 	}
 	require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(sessionCounts))), 3*partnerCount)
 }
+
+func TestPartnersSpreadOverHostsOfOneZone(t *testing.T) {
+	nodes := []routing.Destination{{NodeID: "store-1", Address: "10.0.0.1:7400"}, {NodeID: "store-2", Address: "10.0.0.2:7400"}}
+	for index := range 100 {
+		nodes = append(nodes, routing.Destination{NodeID: routing.NodeID(fmt.Sprint("store-3-", index)), Address: fmt.Sprint("10.0.0.3:", 7400+index)})
+	}
+	for _, node := range nodes[1:] {
+		require.Contains(t, rankCandidates(node.NodeID, nodes)[:3], nodes[0])
+	}
+}
+
+func TestPeersWithMostSharedPartitionsArePreferred(t *testing.T) {
+	var ranked []routing.Destination
+	for _, name := range "abcdefgh" {
+		ranked = append(ranked, routing.Destination{NodeID: routing.NodeID(name)})
+	}
+	peers := map[routing.NodeID]Peer{"c": {PartitionCount: 1}, "d": {PartitionCount: 1}, "e": {PartitionCount: 1}, "g": {PartitionCount: 5}, "h": {PartitionCount: 70}}
+	var order routing.NodeID
+	for _, candidate := range preferPeers(ranked, peers) {
+		order += candidate.NodeID
+	}
+	require.EqualValues(t, "hgcdabef", order)
+}

@@ -30,6 +30,7 @@ type Heartbeat struct {
 	// SessionID is 0 in a request that opens a session, and in a reply of a partner that does not have the session.
 	SessionID uint64
 	// Number is one above the last acknowledged number in a request. In a reply it is the highest one before that request.
+	// In an opening it is the ID of a session that the sender offers to the receiver, or 0.
 	Number uint64
 	// OpenerID is the sender of a request that opens a session.
 	OpenerID routing.NodeID
@@ -56,6 +57,8 @@ type Session struct {
 	// IsInterrupted is set from a heartbeat without an answer until the next proof. The partner may have missed the
 	// history that a rollback has erased.
 	IsInterrupted bool
+	// IsRefused is set from a refused connection until the next answer. The partner's process has probably ended.
+	IsRefused bool
 }
 
 // PartnerSession is the partner's side of a session.
@@ -113,7 +116,7 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 	case reply.Number > session.AcknowledgedNumber+1: // This node has sent a number that it does not remember.
 		return verdictRolledBack
 	}
-	session.AcknowledgedNumber, session.FailureCount = max(session.AcknowledgedNumber, request.Number), 0
+	session.AcknowledgedNumber, session.FailureCount, session.IsRefused = max(session.AcknowledgedNumber, request.Number), 0, false
 	switch s.Sessions[partnerID] = session; {
 	case !session.IsTrusted:
 		return verdictNone
@@ -121,6 +124,22 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 		return verdictDeferred
 	}
 	return verdictContinuous
+}
+
+// receiveLateReply is receiveReply for a reply that may have taken long. It advances the session, but the partner stays silent.
+func (s *State) receiveLateReply(partnerID routing.NodeID, request Heartbeat, reply *Heartbeat) verdict {
+	failureCount := s.Sessions[partnerID].FailureCount
+	result := s.receiveReply(partnerID, request, reply)
+	s.updateSession(partnerID, request.SessionID, func(session *Session) { session.FailureCount = failureCount })
+	return result
+}
+
+// updateSession does nothing if the session sessionID has ended.
+func (s *State) updateSession(partnerID routing.NodeID, sessionID uint64, update func(*Session)) {
+	if session := s.Sessions[partnerID]; session.ID == sessionID {
+		update(&session)
+		s.Sessions[partnerID] = session
+	}
 }
 
 // hasAwaitedPartner reports whether the partner of a trusted session is neither silent nor has answered after an interruption.
@@ -134,20 +153,33 @@ func (s *State) hasAwaitedPartner() bool {
 	return false
 }
 
-// areAllPartnersSilent reports whether there are trusted sessions, and none of their partners can contradict a proof.
+// areAllPartnersSilent reports whether the node needs a proof, and no partner of a trusted session can give or contradict one.
 func (s *State) areAllPartnersSilent() bool {
 	for _, session := range s.Sessions {
 		if session.IsTrusted && session.FailureCount < silentFailureCount {
 			return false
 		}
 	}
-	return s.hasTrustedSession()
+	return s.HasOpenedSession
+}
+
+// haveAllPartnersRefused reports whether IsRefused holds for every trusted session.
+func (s *State) haveAllPartnersRefused() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(s.Sessions)), func(session Session) bool { return session.IsTrusted && !session.IsRefused })
 }
 
 // openSession applies the reply to an opening. isInitial means that HasOpenedSession was false when the opening was sent.
 func (s *State) openSession(partner routing.Destination, sessionID uint64, isInitial bool) {
 	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: isInitial}
 	s.HasOpenedSession = true
+}
+
+// adoptSession follows a proof that began after the offer of sessionID had arrived. The new session keeps the failures of
+// the one that it replaces, because an offer does not show that heartbeats reach the partner.
+func (s *State) adoptSession(partner routing.Destination, sessionID uint64) {
+	replaced := s.Sessions[partner.NodeID]
+	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: true,
+		FailureCount: replaced.FailureCount, IsInterrupted: replaced.IsInterrupted}
 }
 
 // trustSessions follows a proof that began when earlier were the sessions.

@@ -134,7 +134,7 @@ func TestRollbackBetweenPrepareAndAcceptChoosesNoLowerBallot(t *testing.T) {
 		s.resumeMachines("a")
 		lowerAccepts.releaseMessages()
 		_ = waitForLower() // The monitor reports a second config of the version.
-		s.waitForNewIncarnation("a")
+		s.waitForSessionExpiry("a")
 		s.healCluster()
 		require.Greater(t, s.getConfig().Version, chosen.Version)
 	})

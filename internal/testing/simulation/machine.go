@@ -113,7 +113,7 @@ func (m *machine) launchProcess(isResumed bool) {
 		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitor(m.sessions)}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing, Continuity: started.endpoint.continuity, HeartbeatTransport: started.endpoint, ConnectToCluster: c.createConnector(started.endpoint),
-		ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU,
+		IsPeerConnected: started.endpoint.isPeerConnected, ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU,
 		Logger: slog.New(slog.NewTextHandler(nodeLog{c}, nil)).With("node", m.name),
 		Store: storage.Options{FS: &disk{m.filesystem, &m.diskFaults, m.random, started.stopped}, Directory: dataDirectory,
 			Mark: m.mark, IsSimulation: true, SimulatesResume: isResumed, ScrubInterval: m.scrubInterval, CapacityBytes: m.diskFaults.capacityBytes.Load()}}

@@ -48,6 +48,16 @@ func (s *scenario) waitForNewIncarnation(name string) {
 	s.waitForCondition(name+" has left the restored incarnation", func() bool { return !host.isRolledBack.Load() && host.getNode() != nil })
 }
 
+// waitForSessionExpiry is waitForNewIncarnation for a node with silent partners, which waits until its sessions have ended.
+// It must get no peer connection meanwhile.
+func (s *scenario) waitForSessionExpiry(name string) {
+	s.t.Helper()
+	restored := s.getMachine(name).process.Load().endpoint
+	time.Sleep(continuity.SessionTimeout)
+	s.waitForNewIncarnation(name)
+	require.False(s.t, restored.hasPeerConnection.Load())
+}
+
 // R18: the first requests after the rollback arrive before any periodic heartbeat or checkpoint.
 func TestRolledBackSourceServesNoRequest(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -80,7 +90,11 @@ func TestRolledBackSourceServesNoRequest(t *testing.T) {
 					_, err := reader.getObject(mainBucket, testKey, dispatch.GetOptions{})
 					require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
 					require.Equal(t, wire.CodeUnavailable, wire.GetCode(waitForWrite()))
-					s.waitForNewIncarnation("a")
+					if test.isLost {
+						s.waitForNewIncarnation("a")
+					} else {
+						s.waitForSessionExpiry("a")
+					}
 					require.Equal(t, test.isLost, s.getReplica("a").GetStanding().IsLost)
 					s.requireReadRefused("a", "c")
 					s.healCluster()

@@ -3,8 +3,10 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +21,10 @@ const (
 	maxMessageDelay = 6 * time.Second
 )
 
-var errConnectionReset = errors.New("connection reset")
+var (
+	errConnectionReset   = errors.New("connection reset")
+	errConnectionRefused = fmt.Errorf("%w: %w", rpc.ErrNotSent, syscall.ECONNREFUSED)
+)
 
 // linkFaults are the probabilities of the random faults of each message.
 type linkFaults struct {
@@ -89,6 +94,12 @@ func (n *network) findListener(address string) *endpoint {
 // IsConnected implements rpc.Transport.
 func (e *endpoint) IsConnected(string) bool { return true }
 
+// isPeerConnected reports whether this node may call the process at address without a further proof (R18).
+func (e *endpoint) isPeerConnected(address string) bool {
+	_, isConnected := e.connections.Load(e.network.findListener(address))
+	return isConnected
+}
+
 // Send implements rpc.Transport.
 func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
 	n := e.network
@@ -109,7 +120,7 @@ func (e *endpoint) Send(address string, request rpc.Request, done func(rpc.Respo
 		to = listener.name
 	}
 	if listener == nil && n.random.drawEvent(.8) || e.isClosed.Load() {
-		time.AfterFunc(baseLatency, func() { finish(rpc.Response{}, rpc.ErrNotSent) })
+		time.AfterFunc(baseLatency, func() { finish(rpc.Response{}, errConnectionRefused) })
 		return
 	}
 	sent := &message{id: n.messageCount.Add(1), from: e.name, to: to, address: address, request: &request, finish: finish}
