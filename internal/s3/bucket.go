@@ -46,9 +46,15 @@ func (r *request) refreshConfig() (err error) {
 }
 
 func (r *request) updateSettings(update func(*routing.Settings)) error {
-	if err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, update); err != nil {
+	var updated routing.Settings
+	err := r.server.options.Admin.UpdateSettings(r.beginCommand(), r.bucket, func(settings *routing.Settings) {
+		update(settings)
+		updated = *settings
+	})
+	if err != nil {
 		return err
 	}
+	r.auditAccessSettings(&updated)
 	_ = r.refreshConfig() // It only updates the response's headers. The change has taken effect.
 	return nil
 }
@@ -143,14 +149,15 @@ func (r *request) createBucket() error {
 	if err := r.checkBucketConfiguration(); err != nil {
 		return err
 	}
-	ctx, ignoresObjectACLs := r.beginCommand(), r.Headers.Get(ownershipHeader) == enforcedOwnership
+	ownership, _ := parseOwnership(r.Headers.Get(ownershipHeader)) // checkOptions has refused an invalid header.
+	ctx := r.beginCommand()
 	for range maxCreationAttempts {
-		r.config, err = r.server.options.Admin.CreateBucket(ctx, directory.Creation{Name: r.bucket, Creator: r.caller.Key, IsPublicRead: isPublic, IgnoresObjectACLs: ignoresObjectACLs})
+		r.config, err = r.server.options.Admin.CreateBucket(ctx, directory.Creation{Name: r.bucket, Creator: r.caller.Key, IsPublicRead: isPublic, Ownership: ownership})
 		if wire.GetCode(err) == wire.CodeAlreadyExists {
 			if err = r.refreshConfig(); wire.GetCode(err) == wire.CodeNoSuchBucket {
 				continue // A deletion has followed the attempt.
 			} else if err == nil && (r.Headers.Has(aclHeader) && isPublic != r.config.Settings.IsPublicRead ||
-				r.Headers.Has(ownershipHeader) && ignoresObjectACLs != r.config.Settings.IgnoresObjectACLs) {
+				r.Headers.Has(ownershipHeader) && ownership != r.config.Settings.GetOwnership()) {
 				err = errExists
 			}
 		}
@@ -174,7 +181,7 @@ func (r *request) deleteBucket() error {
 func (r *request) headBucket() error {
 	r.setHeader("x-amz-bucket-region", region)
 	return r.runRead(r.bucket, new(r.getAccess()), func() error {
-		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.ListOptions{Limit: 1})
+		_, err := r.server.options.Dispatcher.List(r.ctx, r.bucket, dispatch.NewProbeListOptions(""))
 		return err
 	})
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
+	"github.com/reelhouse/reelstore/internal/s3/clockskew"
 	"github.com/reelhouse/reelstore/internal/s3/httpconn"
 	"github.com/reelhouse/reelstore/internal/s3/multipart"
 	"github.com/reelhouse/reelstore/internal/s3/signature"
@@ -64,10 +65,11 @@ type Dispatcher interface {
 	GetNewestState(known *routing.Config) *routing.Config
 	GetLostWriteBound(found *dispatch.Object) int64
 	Export(ctx context.Context, bucket string, request wire.ExportRequest) (*dispatch.Object, error)
-	ProbeSources(ctx context.Context, bucket string) error
-	ReadState(ctx context.Context, bucket string) (*routing.Config, error)
+	ProbeSources(ctx context.Context, bucket, key string) error
 	IsVersioned(bucket string) bool
 	GetVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, options dispatch.GetOptions) (*dispatch.Object, error)
+	FindVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector) (*dispatch.Object, error)
+	RemoveSelectedVersion(ctx context.Context, bucket, key string, selector wire.VersionSelector, check func(*dispatch.Object) error) (*dispatch.Object, error)
 	ChangeVersion(ctx context.Context, bucket string, request wire.ChangeVersionRequest) (wire.ChangeVersionReply, error)
 	SetVersionAttribute(ctx context.Context, bucket, key string, selector wire.VersionSelector, action wire.VersionAction, value string,
 		check func(*dispatch.Object, object.Version) error) (object.VersionState, error)
@@ -126,6 +128,8 @@ type Options struct {
 	// ClientTimeout closes a connection that is idle, or makes no progress with a body, for this long.
 	ClientTimeout time.Duration
 
+	SourceReader clockskew.SourceReader // nil takes the clocks of all nodes to equal Clock.
+
 	Clock    clock.Clock
 	Logger   *slog.Logger
 	AuditLog *audit.Log // May be nil.
@@ -146,6 +150,8 @@ type Server struct {
 	lifecycleCache lifecycleCache
 	corsCache      corsCache
 	listings       *listingLimit
+	clientClocks   clockskew.Clients
+	sourceClocks   *clockskew.Sources
 	// documentMemory is held by requests that work on a large XML body.
 	documentMemory   *semaphore.Weighted
 	connectionLimit  atomic.Int64
@@ -173,6 +179,7 @@ func NewServer(options Options) *Server {
 			MemoryBytes: cmp.Or(options.TransferMemory, DefaultTransferMemory), MaxSpillFileCount: int64(options.MaxConnections+1) / 2, MemoryBudget: options.MemoryBudget}),
 		uploads: multipart.Service{Dispatcher: options.Dispatcher, Clock: options.Clock, MinPartSize: multipart.DefaultMinPartSize},
 	}
+	s.sourceClocks = &clockskew.Sources{Clock: options.Clock, Reader: options.SourceReader}
 	s.documentMemory, s.listings = semaphore.NewWeighted(documentMemoryBytes), newListingLimit()
 	s.connectionMemory.LimitBytes = int64(max(options.MaxConnections, DefaultMaxConnections)) * httpconn.BaseConnectionBytes
 	s.connectionMemory.Budget = options.MemoryBudget

@@ -117,13 +117,13 @@ type Settings struct {
 	Generation uint64
 	// CreatorKeyID is the access key that created the bucket by a right on its name, or "". It keeps that right.
 	CreatorKeyID string
-	// ClusterID is set in the system bucket only. See Config.GetClusterID.
+	// ClusterID is for Config.GetClusterID in the system bucket, and for GetOwnership in any other.
 	ClusterID  uint32
 	Site       Site
 	Versioning Versioning
 	Lifecycle  string // The result of lifecycle.Rules.Encode.
 	Policy     string // The S3 bucket policy, or "". See package policy.
-	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public.
+	// IgnoresObjectACLs keeps object.ACLAttribute from making an object public. See SetOwnership.
 	IgnoresObjectACLs bool
 	Quota             Quota
 }
@@ -148,6 +148,7 @@ type Site struct {
 	FenceVersion uint64      // In RoleHandingOver, the root's first version with that role. It identifies the attempt.
 	FenceTimeout int64       // In RoleHandingOver, the nanoseconds after which the root aborts the attempt.
 	ImportID     uint64      // Not 0 while a key that was never written may have an object in an S3 store (R24).
+	DetachCount  uint32      // The detachments of the bucket as an origin. Each ends the earlier standbys' right to fence it (R23).
 }
 
 // OperatorAbortReason is the MoveRecord.AbortReason of a move or a split that no fault has aborted.

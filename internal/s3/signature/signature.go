@@ -7,10 +7,11 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/s3/message"
 	"github.com/reelhouse/reelstore/internal/s3/s3error"
+	"github.com/reelhouse/reelstore/internal/transport/auth"
 )
 
 const (
-	maxClockSkew       = 15 * time.Minute
+	maxClockSkew       = auth.MaxClockSkew
 	maxPresignedExpiry = 7 * 24 * time.Hour
 )
 
@@ -37,6 +38,7 @@ type Claim struct {
 	signedHeaders string
 	policy        string
 	key           *signingKey // Set by Verify.
+	signedAt      time.Time   // Only for a signature in the headers.
 }
 
 // ParseClaim extracts the claim of request and checks that it is valid at now.

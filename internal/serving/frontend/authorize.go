@@ -16,7 +16,7 @@ var locateAccess = directory.Access{Action: directory.ActionLocate}
 // describeAccess returns what request does. A request that is not listed needs the admin right.
 //
 // The key of a chunk request is the client's claim. A blob's ID is random, and only its uploader and the readers of its
-// object learn it, so it names only bytes that the client was already allowed to have.
+// object learn it. Temporary credentials learn it only for that key: see maskBlobIDs.
 func describeAccess(request wire.RoutedRequest) directory.Access {
 	switch request := request.(type) {
 	case *wire.GetRequest:
@@ -31,7 +31,9 @@ func describeAccess(request wire.RoutedRequest) directory.Access {
 	case *wire.GetVersionRequest:
 		return directory.Access{Action: directory.ActionReadHistory, Key: request.Key}
 	case *wire.WatchRequest:
-		return directory.Access{Action: directory.ActionReadHistory, Key: request.Prefix}
+		if !request.IsForUploads {
+			return directory.Access{Action: directory.ActionReadHistory, Key: request.Prefix}
+		}
 	case *wire.ChunkTokenRequest:
 		return directory.Access{Action: directory.ActionUpload, Key: request.Key}
 	case *wire.PutChunkRequest:
@@ -44,11 +46,18 @@ func describeAccess(request wire.RoutedRequest) directory.Access {
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Key}
 	case *wire.PutRequest:
-		if request.Entry.IsTombstone || request.Entry.IsPublic() {
+		if request.Entry.IsPublic() {
+			return directory.Access{Action: directory.ActionPublish, Key: request.Entry.Key}
+		} else if request.Entry.IsTombstone {
 			return directory.Access{Action: directory.ActionModify, Key: request.Entry.Key}
 		}
 		return directory.Access{Action: directory.ActionUpload, Key: request.Entry.Key}
 	case *wire.ChangeVersionRequest:
+		if request.Action == wire.RestoreVersion {
+			return directory.Access{Action: directory.ActionAdminister, Key: request.Key}
+		} else if request.Action == wire.SetVersionACL && request.Tags != "" {
+			return directory.Access{Action: directory.ActionPublish, Key: request.Key}
+		}
 		return directory.Access{Action: directory.ActionModify, Key: request.Key}
 	}
 	return directory.Access{Action: directory.ActionAdminister}

@@ -88,7 +88,7 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 			if isNamed && known != nil && !caller.HasRight(known, locateAccess) { // The right may be for a later bucket.
 				request.KnownVersion = max(request.KnownVersion, known.Version)
 			}
-			return isNamed || known != nil && caller.IsAllowedAsPublic(known, locateAccess)
+			return isNamed || known != nil && caller.IsAllowedAsPublic(f.confirmPrivacy(ctx, caller, known), locateAccess)
 		})
 		if err != nil {
 			return nil, err
@@ -97,12 +97,21 @@ func (f *Frontend) lookupConfig(ctx context.Context, call *rpc.Call, request *wi
 		request.KnownVersion = 0
 	}
 	config, err := f.options.Directory.Lookup(ctx, *request)
+	if err == nil && request.RoutingKey != "" { // "" selects the root.
+		if clamped := config.Interval.ClampToPrefix(request.RoutingKey, call.Principal.Grant.GetPrefix()); clamped != request.RoutingKey {
+			request.RoutingKey = clamped
+			config, err = f.options.Directory.Lookup(ctx, *request)
+		}
+	}
 	if err != nil {
 		failure := *wire.GetStatus(err)
 		failure.Config = nil // A deleted config is not needed, and the principal may have no right to see it.
 		return nil, &failure
 	}
-	if err := f.authorizeBucket(ctx, call.Principal, config, locateAccess); err != nil {
+	if err := f.authorizeKey(ctx, call.Principal, config.Name, locateAccess, func(caller directory.Caller) bool {
+		config = f.confirmPrivacy(ctx, caller, config)
+		return caller.IsAuthorized(config, locateAccess)
+	}); err != nil {
 		return nil, err
 	}
 	return config, nil
