@@ -44,8 +44,40 @@ From ten nodes on, two sources need not be partners. Cut off from the rest, they
 | A session with every co-source, and heartbeats in turn | Reasoned only. A session that is asked every 18 s proves nothing about a younger snapshot, although later writes have broken the connection. |
 | **Once all partners are silent, a ping over an older peer connection** | Chosen. It sends nothing in normal operation, and an intact peer connection is already outside the fault model. |
 
-What remains: two nodes that lose their connections together with all partners restart. So do two that are cut off before their first announcements, within 4 s of sharing their first bucket.
-The test at first dropped those announcements, and failed in 3 of 10 runs.
+The test at first dropped the first announcements, which open those connections, and failed in 3 of 10 runs.
+
+Since [cells](cells.md), a node shares most of its partitions with two others, which voids the objection to the first option. The four
+nodes with the most shared partitions are now partners, at no further heartbeats. What remains: two sources that are not among each other's
+four, and that lose their connection together with all partners, wait until a partner returns, and restart after 60 s.
+
+## Restarts of healthy nodes
+
+An independent test of fbce5825 found that rolling reboots and overload made nodes restart themselves. A restarted copy needs both others
+(R11), so each such restart beside a stopped node was an outage.
+
+| rule | why a rollback gains nothing from it |
+|---|---|
+| An opening offers the reverse session. The receiver trusts it after the proof that the opening already needed. | A proof that began after the session existed is the old condition for trust. |
+| The adopted session inherits the failures of the one that it replaces. | An offer over a link that works in one direction must not clear an interruption. |
+| A session that a node gives up is advanced by two numbers. | Its partner would otherwise let an earlier snapshot continue it for 60 s. fbce5825 had this gap whenever it changed partners. |
+| Both directions have one ID. | A duplicate opening is recognized and resets nothing. A trial without this reported false rollbacks in 14 seeds. |
+| A heartbeat that times out is repeated with a timeout of 30 s. That reply advances the number, but is no proof and ends no silence. | The session lives only while its number rises, which contradicts older snapshots. |
+| A node waits for silent partners until its sessions have ended. | It opens no connection meanwhile. |
+| A ping is a proof also without any session, and an open peer connection postpones the restart. | The ping needs a connection that has survived the rollback. |
+
+The last two rules stay within the exception of the fault model, but use more of it. A rolled-back node whose partners are silent now has 60 s
+instead of about 5 s to meet one that has heard nothing since the snapshot. One with an idle connection that survived gets a proof from it after its
+sessions have expired, where before it could only vote over that connection until it restarted.
+
+The offer travels in the unused `Number` of an opening. fbce5825 ignores it and draws its own ID, so it needs no cluster version.
+
+| option not taken | reason |
+|---|---|
+| Drop a session whose first reply is ahead, as the trial did against duplicates | It discards evidence of a real rollback. |
+| Always wait 60 s, also for partners that refuse connections | The last node of a cluster would be unreachable for a minute, although a closed port shows that the sessions are gone. The count of five rounds remains for this case. |
+| A long timeout for every heartbeat, with a separate timer for silence | That timer would not grow with slow handshakes, as the transport's does. Reasoned only. |
+| A session in the handshake of every peer connection, with numbers that rise with its traffic | It would cover every pair of sources, but changes the transport. Not built. |
+| Count a partner as silent after one failed new connection | See [the open bug](../bugs/reads-fail-with-connected-quorum.md). |
 
 ## Removing each rule
 
@@ -61,6 +93,13 @@ The test at first dropped those announcements, and failed in 3 of 10 runs.
 | gaps of 5 s; 60 s without a proof | `TestNodeWithoutPartnersRestartsForRepeatedConnections` |
 | an older peer connection is a proof | `TestQuorumThatIsCutOffFromAllOtherNodesKeepsServing` |
 | only once all partners are silent | `TestPeerConnectionIsProofOnlyOncePartnersAreSilent` |
+| an opening offers a session | `TestOfferedSessionOutlastsStopOfOtherPartners` |
+| an offer is trusted only after a proof | `TestRolledBackNodeAdoptsNoOfferedSession` |
+| a replaced session is advanced | `TestOfferInvalidatesReplacedSessionAndIsAdoptedOnce` |
+| a node waits for silent partners | `TestNodeWaitsForSilentPartners` |
+| late replies renew a session | `TestLateRepliesKeepSessions` |
+| an open peer connection postpones the restart | `TestOpenPeerConnectionOutlastsSessions` |
+| peers are preferred | `TestSourcesOfBucketAreHeartbeatPartners` |
 | the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |
 
 At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses
