@@ -10,6 +10,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/continuity"
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -158,4 +159,20 @@ func TestSourcesOfBucketAreHeartbeatPartners(t *testing.T) {
 			require.NoError(t, s.proveContinuity(name, stepTimeout))
 		}
 	})
+}
+
+// R18: d's only answering partner has missed heartbeats, so the proof waits until the others count as silent.
+func TestProofIsPromptWhenOnePartnerReturnsAsOthersFallSilent(t *testing.T) {
+	var err error
+	runScenario(t, func(s *scenario) {
+		s.waitForSessions()
+		isolation := s.network.dropMessages(matchRequests(wire.MethodHeartbeat), matchSender("d"), matchReceiver("e"))
+		time.Sleep(observationTime)
+		silence := s.network.dropMessages(matchRequests(wire.MethodHeartbeat), matchSender("d"), matchReceiver("a", "b", "c", "f", "g", "h"))
+		isolation.releaseMessages()
+		err = s.proveContinuity("d", 3*time.Second)
+		require.NoError(t, s.proveContinuity("d", stepTimeout))
+		silence.releaseMessages()
+	})
+	knownbug.ExpectFailure(t, "Requests can fail for 5 s if one node returns as another falls silent", func(t require.TestingT) { require.NoError(t, err) })
 }
