@@ -60,7 +60,7 @@ An independent test of fbce5825 found that rolling reboots and overload made nod
 | An opening offers the reverse session. The receiver trusts it after the proof that the opening already needed. | A proof that began after the session existed is the old condition for trust. |
 | The adopted session inherits the failures of the one that it replaces. | An offer over a link that works in one direction must not clear an interruption. |
 | A session that a node gives up is advanced by two numbers. | Its partner would otherwise let an earlier snapshot continue it for 60 s. fbce5825 had this gap whenever it changed partners. |
-| Both directions have one ID. | A duplicate opening is recognized and resets nothing. A trial without this reported false rollbacks in 14 seeds. |
+| An offer is adopted once, and an adopted session whose first reply is ahead is dropped. | A dropped session gives no proof. A duplicated opening would otherwise look like a rollback, as it did in 14 seeds of a trial. |
 | A heartbeat that times out is repeated with a timeout of 30 s. That reply advances the number, but is no proof and ends no silence. | The session lives only while its number rises, which contradicts older snapshots. |
 | A node waits for silent partners until its sessions have ended. | It opens no connection meanwhile. |
 | A ping is a proof also without any session, and an open peer connection postpones the restart. | The ping needs a connection that has survived the rollback. |
@@ -73,7 +73,8 @@ The offer travels in the unused `Number` of an opening. fbce5825 ignores it and 
 
 | option not taken | reason |
 |---|---|
-| Drop a session whose first reply is ahead, as the trial did against duplicates | It discards evidence of a real rollback. |
+| Drop any session whose first reply is ahead | For a session that the node has opened itself, that is evidence of a real rollback. |
+| One ID for both directions, to recognize duplicates | Built first. A duplicate that reached the next process recreated a running session at number 0: false rollbacks in 2 of 400 seeds. |
 | Always wait 60 s, also for partners that refuse connections | The last node of a cluster would be unreachable for a minute, although a closed port shows that the sessions are gone. The count of five rounds remains for this case. |
 | A long timeout for every heartbeat, with a separate timer for silence | That timer would not grow with slow handshakes, as the transport's does. Reasoned only. |
 | A session in the handshake of every peer connection, with numbers that rise with its traffic | It would cover every pair of sources, but changes the transport. Not built. |

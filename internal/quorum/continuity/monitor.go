@@ -71,11 +71,12 @@ type Monitor struct {
 	needsFullRound    bool
 	renewedAt         time.Time // When a partner last continued a trusted session.
 	abandonedSessions []abandonedSession
+	adoptedAt         map[uint64]time.Time // Of recent offers, by session ID.
 }
 
 // NewMonitor returns a Monitor that continues state, which is zero in a new process.
 func NewMonitor(state State) *Monitor {
-	return &Monitor{state: state.clone(), renewedAt: time.Now(),
+	return &Monitor{state: state.clone(), renewedAt: time.Now(), adoptedAt: map[uint64]time.Time{},
 		wakeups: make(chan struct{}, 1), failed: make(chan struct{}), partners: partnerSelector{isOpening: map[routing.NodeID]bool{}}}
 }
 

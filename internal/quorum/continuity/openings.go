@@ -1,7 +1,6 @@
 package continuity
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"time"
@@ -96,14 +95,11 @@ func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID, off
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// Both directions have one ID, which reveals a duplicate. It must reset neither, or the next number would look like a rollback.
-	sessionID := cmp.Or(offeredID, routing.DrawID[uint64]())
-	if _, isDuplicate := m.state.PartnerSessions[sessionID]; !isDuplicate {
-		m.state.PartnerSessions[sessionID] = PartnerSession{ReceivedAt: time.Now()}
-		if needsProof && offeredID != 0 {
-			m.adoptOffer(openerID, offeredID)
-		}
+	if _, isDuplicate := m.adoptedAt[offeredID]; needsProof && offeredID != 0 && !isDuplicate {
+		m.adoptOffer(openerID, offeredID)
 	}
+	sessionID := routing.DrawID[uint64]()
+	m.state.PartnerSessions[sessionID] = PartnerSession{ReceivedAt: time.Now()}
 	return wire.Reply{Message: &Heartbeat{SessionID: sessionID}}, nil
 }
 
@@ -113,6 +109,8 @@ func (m *Monitor) adoptOffer(openerID routing.NodeID, offeredID uint64) {
 		if replaced := m.state.Sessions[openerID]; partner.NodeID == openerID && replaced.ID != offeredID {
 			m.state.adoptSession(partner, offeredID)
 			m.recordIfAbandoned(openerID, replaced)
+			maps.DeleteFunc(m.adoptedAt, func(_ uint64, adoptedAt time.Time) bool { return time.Since(adoptedAt) > SessionTimeout })
+			m.adoptedAt[offeredID] = time.Now()
 			m.needsFullRound = true
 			m.wake()
 		}

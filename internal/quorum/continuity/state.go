@@ -59,6 +59,8 @@ type Session struct {
 	IsInterrupted bool
 	// IsRefused is set from a refused connection until the next answer. The partner's process has probably ended.
 	IsRefused bool
+	// IsAdopted is set if the partner has offered the session.
+	IsAdopted bool
 }
 
 // PartnerSession is the partner's side of a session.
@@ -110,7 +112,8 @@ func (s *State) receiveReply(partnerID routing.NodeID, request Heartbeat, reply 
 		session.FailureCount, session.IsInterrupted = session.FailureCount+1, true
 		s.Sessions[partnerID] = session
 		return verdictNone
-	case reply.SessionID == 0:
+	case reply.SessionID == 0,
+		session.IsAdopted && session.AcknowledgedNumber == 0 && reply.Number > 1: // An earlier process may have had a duplicate of the offer.
 		delete(s.Sessions, partnerID)
 		return verdictNone
 	case reply.Number > session.AcknowledgedNumber+1: // This node has sent a number that it does not remember.
@@ -178,7 +181,7 @@ func (s *State) openSession(partner routing.Destination, sessionID uint64, isIni
 // the one that it replaces, because an offer does not show that heartbeats reach the partner.
 func (s *State) adoptSession(partner routing.Destination, sessionID uint64) {
 	replaced := s.Sessions[partner.NodeID]
-	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: true,
+	s.Sessions[partner.NodeID] = Session{ID: sessionID, Address: partner.Address, IsTrusted: true, IsAdopted: true,
 		FailureCount: replaced.FailureCount, IsInterrupted: replaced.IsInterrupted}
 }
 

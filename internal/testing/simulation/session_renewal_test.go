@@ -92,10 +92,17 @@ func TestOfferInvalidatesReplacedSessionAndIsAdoptedOnce(t *testing.T) {
 		duplicate := opening.Load()
 		s.getMachine("e").process.Load().endpoint.Send(duplicate.address, *duplicate.request, func(rpc.Response, error) {})
 		time.Sleep(observationTime)
-		for _, session := range []continuity.Session{s.getSession("d", "e"), s.getSession("e", "d")} {
-			require.Equal(t, adopted.ID, session.ID)
-			require.Greater(t, session.AcknowledgedNumber, adopted.AcknowledgedNumber)
-		}
+		require.Equal(t, adopted.ID, s.getSession("d", "e").ID)
+		require.Greater(t, s.getSession("d", "e").AcknowledgedNumber, adopted.AcknowledgedNumber)
+
+		// The next process of d cannot recognize the duplicate, and must not report a rollback.
+		s.crashMachines("d")
+		s.startMachines("d")
+		s.waitForSessions()
+		running := s.getMachine("d").getNode()
+		s.getMachine("e").process.Load().endpoint.Send(duplicate.address, *duplicate.request, func(rpc.Response, error) {})
+		time.Sleep(observationTime)
+		require.Same(t, running, s.getMachine("d").getNode(), "d has restarted")
 	})
 }
 
