@@ -24,6 +24,7 @@ func (s *server) startS3(listener net.Listener, tlsConfig *tls.Config) {
 		SharedClocks: s.node.ClientClocks,
 	})
 	s.drainS3, s.descriptors.countS3Connections = gateway.Shutdown, gateway.CountConnections
+	s.addCloser(gateway.Close)
 	s.serveListener(listener, func(listener net.Listener) error { return gateway.Serve(listener.(*net.TCPListener)) })
 }
 
