@@ -12,6 +12,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/s3/clockskew"
+	"github.com/reelhouse/reelstore/internal/s3/signature"
 )
 
 // A proxy acknowledges probes in its client's stead, and may deliver a request long after that client has given up. So a
@@ -137,7 +138,7 @@ func (r *request) suppressSkewCorrection(startedAt time.Time) {
 	if !r.Headers.Has("amz-sdk-invocation-id") {
 		return
 	}
-	signedAt, err := time.Parse("20060102T150405Z", r.Headers.Get("x-amz-date"))
+	signedAt, err := time.Parse(signature.V4TimeLayout, r.Headers.Get("x-amz-date"))
 	if err != nil || (r.server.sourceClocks.GetClusterTime().Sub(signedAt)-time.Since(startedAt)).Abs() < minCorrectedSkew {
 		r.setHeader("Age", "0")
 	}

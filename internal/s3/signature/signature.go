@@ -142,7 +142,7 @@ func checkClockSkew(signedAt, now time.Time) error {
 
 // parseHTTPDate accepts the date formats that signers send in Date and x-amz-date.
 func parseHTTPDate(text string) (time.Time, error) {
-	for _, layout := range []string{time.RFC1123, time.RFC1123Z, v4TimeLayout} {
+	for _, layout := range []string{time.RFC1123, time.RFC1123Z, V4TimeLayout} {
 		if date, err := time.Parse(layout, text); err == nil && date.Unix() >= 0 {
 			return date, nil
 		}

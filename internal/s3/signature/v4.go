@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	v4Algorithm      = "AWS4-HMAC-SHA256"
-	v4TimeLayout     = "20060102T150405Z"
+	v4Algorithm = "AWS4-HMAC-SHA256"
+	// V4TimeLayout is the format of X-Amz-Date.
+	V4TimeLayout     = "20060102T150405Z"
 	v4DateLength     = len("20060102")
 	v4ScopeSuffix    = "/s3/aws4_request"
 	maxScopeLength   = 128
@@ -51,12 +52,12 @@ func parseV4Header(parameters string, headers message.Fields, now time.Time) (Cl
 	if !isValid || claim.signedHeaders == "" || claim.signature == "" {
 		return Claim{}, s3error.New(s3error.AuthorizationHeaderMalformed, "expected Credential=%s, SignedHeaders and Signature", credentialSyntax)
 	}
-	signedAt, err := time.Parse(v4TimeLayout, claim.timestamp)
+	signedAt, err := time.Parse(V4TimeLayout, claim.timestamp)
 	if err != nil {
 		if signedAt, err = parseHTTPDate(cmp.Or(claim.timestamp, headers.Get("date"))); err != nil {
 			return Claim{}, err
 		}
-		claim.timestamp = signedAt.UTC().Format(v4TimeLayout)
+		claim.timestamp = signedAt.UTC().Format(V4TimeLayout)
 	}
 	if !strings.HasPrefix(claim.timestamp, claim.scope[:v4DateLength]) {
 		return Claim{}, s3error.New(s3error.AuthorizationHeaderMalformed, "the credential's date differs from request time %s", claim.timestamp)
@@ -71,7 +72,7 @@ func parseV4Header(parameters string, headers message.Fields, now time.Time) (Cl
 func parseV4Query(query message.Fields, now time.Time) (Claim, error) {
 	claim := Claim{scheme: schemeV4Query, timestamp: query.Get("X-Amz-Date"), signature: query.Get("X-Amz-Signature"),
 		signedHeaders: query.Get("X-Amz-SignedHeaders")}
-	signedAt, timeErr := time.Parse(v4TimeLayout, claim.timestamp)
+	signedAt, timeErr := time.Parse(V4TimeLayout, claim.timestamp)
 	seconds, expiryErr := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	expiry := time.Duration(seconds) * time.Second
 	switch {
