@@ -15,6 +15,7 @@ RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/reelhouse/reelstore
 
 FROM scratch
 COPY --from=build /reelstore /usr/local/bin/reelstore
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=7400:7400 /state/ /
 USER 7400:7400
 VOLUME /var/lib/reelstore
