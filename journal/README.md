@@ -16,11 +16,13 @@ Each file records one decision.
 - [Admission policy](designs/admission-policy.md)
 - [Bulk clients on a saturated bucket](designs/bulk-clients.md)
 - [Cells](designs/cells.md)
+- [Changes of a selected version](designs/selected-versions.md)
 - [Checking linearizability on hot keys](designs/history-checker.md)
 - [Chunks on slow links](designs/slow-links.md)
 - [Client promises that conflict](designs/conflicting-client-promises.md)
 - [Conditional first writes after an upgrade](designs/conditional-first-writes.md)
 - [Connection fan-out: direct connections against forwarding](designs/connection-fan-out.md)
+- [Dates and ages under wrong clocks](designs/cluster-time.md)
 - [Detecting a copy that lags](designs/copy-lag.md)
 - [Erasure with a deadline](designs/erasure.md)
 - [Forced recoveries compete under one ballot](designs/forced-recovery-ballot.md)
@@ -29,11 +31,15 @@ Each file records one decision.
 - [Heartbeat sessions](designs/heartbeat-sessions.md)
 - [Hedges on busy machines](designs/busy-hosts.md)
 - [Hot buckets: cache nodes](designs/hot-buckets.md)
+- [How a restore knows that it has the versions of its time](designs/restore-history.md)
 - [Large objects](designs/large-objects.md)
 - [Lifecycle rules](designs/lifecycle.md)
+- [Listings during an import](designs/listings-during-import.md)
 - [Modification times](designs/modification-time.md)
 - [Moves and refills under load](designs/move-under-load.md)
+- [Multipart uploads in a handover](designs/uploads-in-handover.md)
 - [Node addresses and cluster identity](designs/node-addresses.md)
+- [Object ownership](designs/object-ownership.md)
 - [One budget for background work](designs/background-budget.md)
 - [One fsync for an ordered write](designs/one-fsync-writes.md)
 - [Partitions](designs/partitions.md)
@@ -49,6 +55,7 @@ Each file records one decision.
 - [Starting and filling a large cluster](designs/large-cluster-start.md)
 - [Storage engine](designs/storage-engine.md)
 - [Telling a copied data directory from the original](designs/copied-directories.md)
+- [Telling a late S3 request from a wrong clock](designs/late-requests.md)
 - [Temporary credentials and public objects](designs/temporary-credentials.md)
 - [The S3 gateway](designs/s3-gateway.md)
 - [The load generator](designs/load-generator.md)
@@ -62,6 +69,7 @@ Each file records one decision.
 - [Unreferenced chunks](designs/unreferenced-chunks.md)
 - [Versioning](designs/versioning.md)
 - [Watching a bucket](designs/change-feed.md)
+- [What temporary credentials learn about other keys](designs/prefix-view.md)
 - [When to split, where, and onto which nodes](designs/split-policy.md)
 
 ## Measurements
