@@ -45,6 +45,7 @@ func TestScripts(t *testing.T) {
 	if !*shouldRunScripts {
 		t.Skip("needs -scripts")
 	}
+	require.NoError(t, exec.Command("python3", "-c", "import boto3").Run(), "a failed import would exit with bugExitCode")
 	binaryPath, err := localcluster.BuildBinary(t.TempDir())
 	require.NoError(t, err)
 	checkout, err := filepath.Abs("../..")
