@@ -57,6 +57,8 @@ type Options struct {
 	RemoveProvisionalLimit func()
 	// ListUnreachedPeers is AntiEntropy.ListUnreachedPeers.
 	ListUnreachedPeers func() map[routing.NodeID]time.Duration
+	// ReadClusterTime is Coordinator.ReadClusterTime.
+	ReadClusterTime func(context.Context, *routing.Config) time.Time
 	// HasUnrepairedDamage is Repairer.HasUnrepairedDamage.
 	HasUnrepairedDamage func(routing.SourceID) bool
 	// VersionBound is that of the node's connections, or nil. The service keeps it at the format version of Store.

@@ -85,6 +85,12 @@ func (c *Coordinator) ReadClockHistory(ctx context.Context, config *routing.Conf
 	return c.ClusterClock.GetHistory(), err
 }
 
+// ReadClusterTime returns the date of a proposal of the successor of config.
+func (c *Coordinator) ReadClusterTime(ctx context.Context, config *routing.Config) time.Time {
+	_ = c.refreshClockSample(ctx, config) // If config is outdated or has no quorum, the proposal meets that too.
+	return c.ClusterClock.GetTime()
+}
+
 // getWriteTime returns the date of a write in the partition of config.
 func (c *Coordinator) getWriteTime(config *routing.Config) int64 {
 	if config.PartitionID == routing.SystemBucketID {
