@@ -13,8 +13,8 @@ Each write of a key has the successor of the previous version (R7), and an archi
 So two listed versions are adjacent unless one between them was removed. A gap counts if the key has a later null version, or if the
 time precedes `Settings.HistoryStart` or the retention of a current rule. The restore does all other keys, and then fails.
 
-`HistoryStart` is set when versioning is first enabled, and rises when a rule with `noncurrent_days` is removed. It comes from one
-node's clock. If that is ahead, restores fail and leave keys with gaps unchanged until that time. If it is behind, only the evidence
+`HistoryStart` is set when versioning is first enabled, and rises when a rule with `noncurrent_days` is removed. It is the
+[cluster's time](cluster-time.md). If that is ahead, restores fail and leave keys with gaps unchanged until that time. If it is behind, only the evidence
 of null versions remains for the difference. It applies to the whole bucket, also if the removed rule had a prefix.
 
 A bucket that enabled versioning before cluster version 5 has no such time. There, a key that was deleted while versioning was off

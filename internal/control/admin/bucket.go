@@ -78,8 +78,9 @@ func (s *Service) updateSettings(ctx context.Context, name string, scope setting
 		}
 		settings := current.Settings
 		update(&settings)
-		if s.options.Directory.GetClusterVersion() >= version.Cluster5 {
-			settings.HistoryStart = computeHistoryStart(&current.Settings, &settings, s.options.Clock())
+		affectsHistory := settings.Versioning != current.Settings.Versioning || settings.Lifecycle != current.Settings.Lifecycle
+		if affectsHistory && s.options.Directory.GetClusterVersion() >= version.Cluster5 {
+			settings.HistoryStart = computeHistoryStart(&current.Settings, &settings, s.options.ReadClusterTime(ctx, current))
 		}
 		return current.ChangeSettings(settings), nil // Proposed even if equal, because another change may be chosen and not installed yet.
 	})
