@@ -56,8 +56,8 @@ func TestLateAttemptCannotOverwriteNewerWrite(t *testing.T) {
 // R5: a token is above every version of a quorum, whatever its coordinator's clock says.
 func TestWriteThroughSlowClockIsOrderedLast(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.getMachine("a").clockOffset.Store(int64(5 * time.Hour))
-		s.getMachine("c").clockOffset.Store(int64(-5 * time.Hour))
+		s.skewDates("a", 5*time.Hour)
+		s.skewDates("c", -5*time.Hour)
 		s.putOn("a", "b")
 		s.requireRead(s.putOn("c", "b"))
 	})

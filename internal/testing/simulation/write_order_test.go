@@ -65,7 +65,7 @@ func TestAbandonedWriteNeverOverwritesLaterWrite(t *testing.T) {
 			t.Run(faultName+", "+laterName, func(t *testing.T) {
 				runScenario(t, func(s *scenario) {
 					s.putOn("a", "b", "c")
-					s.getMachine("a").clockOffset.Store(int64(5 * time.Hour))
+					s.skewDates("a", 5*time.Hour)
 					abandoned, isolation := s.newBlindPut(), s.isolateMachines("c")
 					entry, inline, err := s.newClientVia(time.Second).uploadContent(s.t.Context(), abandoned)
 					require.NoError(s.t, err)
@@ -74,7 +74,7 @@ func TestAbandonedWriteNeverOverwritesLaterWrite(t *testing.T) {
 						dispatch.WriteOptions{ShouldReserve: true, InlineBody: inline})
 					require.NoError(s.t, err)
 					isolation.releaseMessages()
-					s.getMachine("a").clockOffset.Store(0)
+					s.skewDates("a", 0)
 					injectFault(s)
 					time.Sleep(time.Second)
 					later := s.newBlindPut()
