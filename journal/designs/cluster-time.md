@@ -44,5 +44,8 @@ expiry of the objects that existed then. Earlier releases ignore the record, and
   has not seen that step. Closing this needs the steps of a partition's sources in its config or feed.
 - `restore --at` takes a wall-clock time, so it is wrong by the error of a majority.
 
+An independent test then found [a fast date that outlasts its correction](../bugs/corrected-majority-keeps-fast-dates.md), and
+[an expiry that one slow clock delays](../bugs/slow-clock-blocks-expiration-date.md).
+
 The gateway's check of late requests shares the reading of a partition's clocks. It still needs the slowest source, because nodes of
 the previous release date by their own clocks.
