@@ -10,4 +10,3 @@
 
 **Suggested fix.** Mark the refusal as final in its status, so that the dispatcher returns it at once. Not fixed: it changes a message.
 
-Run it here with `BINARY=... /work/bin/isolate ./run [control]`. Exit code 1 shows the bug.
