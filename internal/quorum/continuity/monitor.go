@@ -26,7 +26,7 @@ const (
 	minHedgeDelay = 20 * time.Millisecond
 	// renewalTimeout is that of the repetition of a heartbeat that has timed out.
 	renewalTimeout = SessionTimeout / 2
-	// maxFailedProofCount ends the wait for partners that all refuse connections. Only a round for which a connection still
+	// maxFailedProofCount ends the wait for partners that all have Session.IsRefused. Only a round for which a connection still
 	// waits counts, so that a firewall that rejects all packets does not exhaust it.
 	maxFailedProofCount = 5
 	// maxWaiterGap is the time without a waiting connection after which that count starts again. It exceeds a peer's delay before it dials again.

@@ -81,8 +81,10 @@ func (m *Monitor) sendOpening(options Options, candidate routing.Destination, is
 func (m *Monitor) serveOpening(ctx context.Context, openerID routing.NodeID, offeredID uint64) (wire.Reply, error) {
 	m.mutex.Lock()
 	needsProof := m.state.HasOpenedSession && time.Since(m.firstSessionAt) > heartbeatTimeout
-	if _, isPartner := m.state.Sessions[openerID]; isPartner { // It may have restarted, and the other partners may follow.
+	if session, isPartner := m.state.Sessions[openerID]; isPartner { // It may have restarted, and the other partners may follow.
 		m.needsFullRound = true
+		// After a restart on another address, its previous address may be silent instead of refusing connections.
+		m.state.updateSession(openerID, session.ID, func(session *Session) { session.IsRefused = true })
 	}
 	if m.needsFullRound || !m.state.HasOpenedSession {
 		m.wake()

@@ -57,7 +57,7 @@ type Session struct {
 	// IsInterrupted is set from a heartbeat without an answer until the next proof. The partner may have missed the
 	// history that a rollback has erased.
 	IsInterrupted bool
-	// IsRefused is set from a refused connection until the next answer. The partner's process has probably ended.
+	// IsRefused is set from a refused connection, or an opening by the partner, until the next answer. The partner's process has probably ended.
 	IsRefused bool
 	// IsAdopted is set if the partner has offered the session.
 	IsAdopted bool
