@@ -1,6 +1,6 @@
 # One fast clock made later restores fail
 
-**Found** by an independent test of the unreleased fix of restores, with the script `review4/fast-clock-fails-later-restores`.
+**Found** by an independent test of the unreleased fix of restores, with the script `fast-clock-fails-later-restores`.
 
 **Symptom.** Versioning was enabled through a node whose clock was 10 minutes ahead. Each restore to a time in those 10 minutes exited
 1 as incomplete, also after the clock's correction, although the bucket had every version.

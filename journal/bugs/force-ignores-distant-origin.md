@@ -1,6 +1,6 @@
 # A second standby was forced although its origin answered
 
-Script `review2/force-ignores-distant-origin`, from a review of the fix for [second standbys](second-standby-takes-detached-origin.md). With a round trip of 250 ms to an origin that had handed over, `promote --force` opened a second standby. Both accepted writes.
+Script `force-ignores-distant-origin`, from a review of the fix for [second standbys](second-standby-takes-detached-origin.md). With a round trip of 250 ms to an origin that had handed over, `promote --force` opened a second standby. Both accepted writes.
 
 **Cause.** The check of the origin had a timeout of 1 s, and a command on a new connection takes several round trips.
 

@@ -1,6 +1,6 @@
 # Tags that a forced recovery has lost appear at their key's next put
 
-**Fixed.** An independent test found it, with the script `review3/lost-tags-return-after-next-put`. A version had no tags after the
+**Fixed.** An independent test found it, with the script `lost-tags-return-after-next-put`. A version had no tags after the
 recovery, and had the lost ones once it was noncurrent.
 
 **Cause.** The survivor had the archive row of its current version from a later head. The row that the put derived from the

@@ -1,6 +1,6 @@
 # A promotion during an import stopped the replication
 
-Script `review2/promotion-during-import-stops-replication`, from a review of the [listings during an import](../designs/listings-during-import.md). `bucket promote` waited for as long as the origin's import ran, and the standby copied no write meanwhile.
+Script `promotion-during-import-stops-replication`, from a review of the [listings during an import](../designs/listings-during-import.md). `bucket promote` waited for as long as the origin's import ran, and the standby copied no write meanwhile.
 
 **Cause.** The origin now refuses incomplete listings. The verification repeated its listing without limit, and copies only between pages. So it never reached the fence, which refuses an importing origin.
 

@@ -1,6 +1,6 @@
 # Behind a load balancer, a client with a slow clock failed after all its retries
 
-Script: `review1/slow-client-fails-behind-load-balancer`. An independent test of the [rule for late requests](../designs/late-requests.md) found it before its release.
+Script: `slow-client-fails-behind-load-balancer`. An independent test of the [rule for late requests](../designs/late-requests.md) found it before its release.
 
 **How it showed.** The clock of boto3 was 5 s slow, and a load balancer spread its requests over six nodes. A change of tags, a delete, an abort and a
 change of the bucket each got 503 on all three attempts. So did a right clock, once a server with the same key, address and SDK had read with a

@@ -1,7 +1,7 @@
 # A slow DeleteObjects is refused for ever if one of its versions has been tagged
 
 **Fixed, and never released.** An independent test of A7 found it, with the script
-`review3/slow-delete-objects-refuses-tagged-version`. With 80 ms between nodes, a request for 1,000 versions got 503 on each of five
+`slow-delete-objects-refuses-tagged-version`. With 80 ms between nodes, a request for 1,000 versions got 503 on each of five
 attempts, although no other client was running.
 
 **Cause.** The reads took over 0.9 s, so the request was late. A change of tags has no date, and the gateway used the current time.
