@@ -32,6 +32,7 @@ type copyCursor struct {
 	rows     []wire.Row
 	// nextPrefixes are the hidden namespaces whose live rows follow those of request, in ascending order.
 	nextPrefixes []string
+	isVersioned  bool // The bucket has had versioning, by the config of the last page.
 	isEnd        bool
 	hasSplit     bool // The copy no longer holds all of interval.
 }
@@ -112,10 +113,18 @@ func (c *copyCursor) recordError(err error) { c.Error, c.isEnd, c.rows = err.Err
 func (c *Client) fillCursor(ctx context.Context, cursor *copyCursor) error {
 	for cursor.needsPage() {
 		reply, err := c.listCopy(ctx, cursor, cursor.request)
+		if wire.GetCode(err) == wire.CodeDenied && object.IsHiddenKey(cursor.request.Prefix) {
+			if !cursor.isVersioned { // A reader has compared every object.
+				cursor.isEnd = true
+				return nil
+			}
+			err = fmt.Errorf("the comparison of noncurrent versions needs the admin right: %w", err)
+		}
 		if err != nil {
 			cursor.recordError(err)
 			return err
 		}
+		cursor.isVersioned = reply.Config.Settings.IsVersioned()
 		if cursor.isEnd = !reply.IsTruncated; len(reply.Rows) > 0 {
 			cursor.request.StartAfter = reply.Rows[len(reply.Rows)-1].Key
 		}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -132,8 +131,7 @@ func (n *Node) serveInspect(ctx context.Context, call *rpc.Call, request *wire.I
 	}
 	if !call.Principal.IsPeer {
 		right := directory.RightRead
-		isVerified := slices.Contains(object.VerifiedNamespaces, request.Prefix[:min(len(request.Prefix), object.NamespaceLength)])
-		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) && !isVerified {
+		if request.PartitionID == routing.SystemBucketID || object.IsHiddenKey(request.Prefix) {
 			right = directory.RightAdmin
 		}
 		if key, err := n.Directory.LookupOperatorKey(ctx, call.Principal.AccessKey); err != nil {

@@ -1,5 +1,5 @@
 package object
 
-// VerifiedNamespaces are the hidden namespaces that the verification of a bucket compares, in ascending order. The read right
-// allows listing them in one copy.
+// VerifiedNamespaces are the hidden namespaces that the verification of a bucket compares, in ascending order. Listing them
+// needs the admin right.
 var VerifiedNamespaces = []string{HistoryPrefix, PartPrefix, UploadPrefix, ArchivePrefix}
