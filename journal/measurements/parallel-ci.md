@@ -86,3 +86,17 @@ So `bubble.Run` uses one thread under the race detector; the runs without it kee
 |---|---|---|
 | `TestListingDoesNotExposeTombstoneWithoutQuorum` | A scenario drops announcements, so two sources could first connect in the middle of a script. If a heartbeat had fallen into an isolation, R18 held that connection for 4 s. | A scenario starts with its three sources connected, as they are in a cluster. |
 | `TestOverwriteThroughSlowerClockHasLaterDate` | A clock reading in the first 3.1 ms of a second reads as up to 30 earlier skips, so the next date was the same and ambiguous, which is safe. | The first write avoids that window. |
+
+## Eight cores
+
+Each row is one run of `go test ./...` on 8 cores, beside other work. No test was changed for it.
+
+| Packages at once | Load beside it | Time | Tests that failed by starvation |
+|---|---|---|---|
+| 8 | About half of the cores | 848 s | A put in `TestSplitBucketBehavesAsAnUnsplitOne` timed out. |
+| 2 | A load average of 150 | 25 minutes | Four, among them `TestWeeklyMove` and `TestManyBucketsRestartAndRecover`. |
+| 2 | Two other jobs, and the idle race simulation | 891 s | None. |
+| 2 | Two other clusters, and the idle race simulation | 1,053 s | A read in `TestManyBucketsRestartAndRecover` was refused as overloaded, beside `test/promises`. |
+
+Alone on those cores, the last test passed 3 of 3 runs, and its 20,000 buckets served 16 to 31 s after each restart. So CI gives each package eight cores.
+The race simulation now takes the idle cycles on a small machine too, which fills the gaps that this leaves.
