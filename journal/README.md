@@ -93,8 +93,8 @@ These files record runs, profiles and test campaigns.
 - [Pacing on real machines](measurements/pacing-on-real-machines.md)
 - [Packets and peers with cells](measurements/cell-traffic.md)
 - [Promise check](measurements/promise-check.md)
-- [Removing each rule](measurements/rule-removal.md)
 - [Removing each rule against the known losses](measurements/rule-removal-known-losses.md)
+- [Removing each rule](measurements/rule-removal.md)
 - [Restarts of a cluster and of a zone](measurements/restart-times.md)
 - [Retry storms, reconnects and viral keys](measurements/storms.md)
 - [Runs of earlier builds on real machines](measurements/earlier-real-machine-runs.md)
@@ -106,6 +106,7 @@ These files record runs, profiles and test campaigns.
 - [The hot path](measurements/hot-path.md)
 - [The main job on 450 servers](measurements/full-size.md)
 - [The main job on real machines](measurements/real-machines.md)
+- [What the fixes of cluster version 5 cost the plain paths](measurements/cost-of-version-5-fixes.md)
 - [Where the main job's time goes](measurements/time-table.md)
 
 ## Bugs

@@ -7,3 +7,4 @@
 - **Cost:** one more heartbeat for each that times out, and a ping to each connected peer in every round in which all partners are silent.
 - **Limit:** an overload that lets no reply pass for 60 s, and also breaks every peer connection, is indistinguishable from a network outage of that length.
 - **Tests:** `TestLateRepliesKeepSessions`, `TestOpenPeerConnectionOutlastsSessions`.
+- **Not confirmed on real processes:** both runs of the script failed in their set-up, on a saturated machine.

@@ -1,0 +1,12 @@
+# What the fixes of cluster version 5 cost the plain paths
+
+The fixes added a check of credentials before each S3 store, a check of signed dates, and dates from the cluster's time. `fbce5825`
+and `b4b3d3f5` ran alternately on an otherwise idle 32-core AMD EPYC VM. Each cell has the median and the range.
+
+| Run | Runs of each | `fbce5825` | `b4b3d3f5` |
+|---|---|---|---|
+| `reelstore bench workloads/closed-loop.toml --duration 6s`, operations a second | 3 | 59,055 (53,382-59,168) | 57,278 (56,105-57,709) |
+| The same with `--protocol s3` | 3 | 39,778 (38,582-40,418) | 39,319 (37,518-39,569) |
+| `TestManyBucketsRestartAndRecover` on 8 cores, seconds from the crash to the last read | 4 | 15.4 (14.6-20.8) | 15.3 (12.8-20.4) |
+
+The medians of throughput are 3% and 1% lower, and the ranges overlap. Versioned buckets, handovers, imports and webhooks were not timed.
