@@ -108,7 +108,8 @@ func (w *worker) reduceLag(ctx context.Context, maxRefusal time.Duration) error 
 // the round continues.
 func (w *worker) tryHandover(ctx context.Context, current mode) (origin *adminapi.HandoverReply, err error) {
 	w.fencedAt = time.Now()
-	abortCtx, abortNow := context.WithTimeout(ctx, current.maxRefusal*3/4) // The rest is for the commit and the opening, or for the abort.
+	// The rest is for the commit and the opening, or for the abort. By default it also covers the 625 ms between a client's retries.
+	abortCtx, abortNow := context.WithTimeout(ctx, current.maxRefusal*2/3)
 	defer abortNow()
 	fenced, err := w.origin.handOver(abortCtx, adminapi.HandoverRequest{Step: adminapi.HandoverBegin, Location: w.service.describeLocation(w.getRoot()),
 		FenceTimeout: current.maxRefusal + fenceGrace})
