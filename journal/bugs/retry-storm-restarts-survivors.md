@@ -7,4 +7,4 @@
 - **Cost:** one more heartbeat for each that times out, and a ping to each connected peer in every round in which all partners are silent.
 - **Limit:** an overload that lets no reply pass for 60 s, and also breaks every peer connection, is indistinguishable from a network outage of that length.
 - **Tests:** `TestLateRepliesKeepSessions`, `TestOpenPeerConnectionOutlastsSessions`.
-- **Not confirmed on real processes:** both runs of the script failed in their set-up, on a saturated machine.
+- **Still open:** the fix passes only in the simulation. In the one run of [the script](../../test/knownissues/testdata/overload/retry-storm-restarts-survivors/run) on an idle machine, both survivors still restarted themselves, and no request succeeded afterwards. The cause of that has not been traced.
