@@ -31,6 +31,8 @@ const (
 	referenceNodeCount  = 125
 	concurrentMoveCount = 200
 	drainedNodeCount    = 10
+	// idleDuration is four periods of the leader's polls of 1,000 nodes. With a fraction of a period, their count would depend on the phase.
+	idleDuration = 25 * time.Second
 )
 
 // stepTraffic is the traffic of one step in the life of a cluster.
@@ -42,6 +44,15 @@ type stepTraffic struct {
 
 func (s stepTraffic) getBusiestRate() float64 {
 	return float64(s.busiest.messageCount) / s.duration.Seconds()
+}
+
+// countAperiodic omits the methods that every node calls on a timer, whatever the step.
+func countAperiodic(counted *traffic) int {
+	count := counted.messageCount
+	for _, method := range []rpc.Method{wire.MethodHeartbeat, wire.MethodExchangeCheckpoints, wire.MethodReadNodeClock, wire.MethodRelay} {
+		count -= counted.methodCounts[method]
+	}
+	return count
 }
 
 // TestControlTrafficGrowth takes two clusters through the same steps, and bounds what each step costs a single node.
@@ -56,14 +67,16 @@ func TestControlTrafficGrowth(t *testing.T) {
 	// The typical node does no more in a large cluster than in a small one. Its periodic heartbeats and checkpoints go on while a step takes longer.
 	idleCounts := reference["idle"].median.methodCounts
 	periodicRate := float64(idleCounts[wire.MethodHeartbeat]+idleCounts[wire.MethodExchangeCheckpoints]) / reference["idle"].duration.Seconds()
-	for _, step := range []string{"wait", "initialize", "idle", "status", "silence"} {
-		extraPeriodicCount := int(periodicRate * max(large[step].duration-reference[step].duration, 0).Seconds())
-		assert.LessOrEqual(t, large[step].median.messageCount-extraPeriodicCount, reference[step].median.messageCount*3/2+10, step)
+	countExtraPeriodic := func(step string) int {
+		return int(periodicRate * max(large[step].duration-reference[step].duration, 0).Seconds())
 	}
-	countAperiodic := func(counted *traffic) int {
-		return counted.messageCount - counted.methodCounts[wire.MethodHeartbeat] - counted.methodCounts[wire.MethodExchangeCheckpoints]
+	for _, step := range []string{"wait", "initialize", "idle", "silence"} {
+		assert.LessOrEqual(t, large[step].median.messageCount-countExtraPeriodic(step), reference[step].median.messageCount*3/2+10, step)
 	}
-	assert.LessOrEqual(t, countAperiodic(large["status"].median), countAperiodic(reference["status"].median)*3/2+10, "status without periodic messages")
+	// A status takes ten times as long in the large cluster, so nearly all of its messages are periodic. Those have the limit of the idle step.
+	largeStatus, referenceStatus := large["status"].median, reference["status"].median
+	assert.LessOrEqual(t, largeStatus.messageCount, (referenceStatus.messageCount+countExtraPeriodic("status"))*3/2+10, "status")
+	assert.LessOrEqual(t, countAperiodic(largeStatus), countAperiodic(referenceStatus)*3/2+6, "status without periodic messages")
 	// Every node takes part in these steps, so the busiest one may grow with the cluster, but no faster.
 	for _, step := range []string{"wait", "initialize", "status"} {
 		assert.Less(t, float64(large[step].busiest.messageCount), 1.5*growth*float64(reference[step].busiest.messageCount), step)
@@ -121,7 +134,7 @@ func measureCluster(t *testing.T, nodeCount int, getPathDelay func(*message) tim
 		time.Sleep(5 * time.Second) // Each node turns to its relay.
 		c.measureStep("create", c.createBuckets)
 		time.Sleep(10 * time.Second) // Each relay reads the feed of each source.
-		c.measureStep("idle", sleepFor(20*time.Second))
+		c.measureStep("idle", sleepFor(idleDuration))
 		c.measureStep("status", c.checkStatus)
 		c.measureStep("refresh", c.refreshConfigs)
 		c.measureStep("move", c.moveBuckets)
