@@ -67,6 +67,8 @@ type manifest struct {
 	Marks    map[string]storage.MarkValue // By node ID. A mark's file is valid only until a reboot.
 	// AcknowledgedCounts is the result of interruptWrites. The fixtures of formats 1 and 2 have none.
 	AcknowledgedCounts []int
+	// Versions is the content of versionedBucket, from format 4 on.
+	Versions *versionedState `json:",omitempty"`
 	// formatVersion is that of the data directories.
 	formatVersion int
 }

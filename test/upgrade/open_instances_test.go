@@ -41,6 +41,12 @@ func (p *proposer) callMajority(config *routing.Config, method rpc.Method, reque
 		require.NoError(p.t, err)
 		_, err = wire.DecodeResponse(response, nil)
 		require.NoError(p.t, err)
+		if phase, isWrite := request.(*wire.InstancePaxosRequest); isWrite {
+			var reply wire.InstancePaxosReply
+			_, err = wire.DecodeResponse(response, &reply)
+			require.NoError(p.t, err)
+			require.Equal(p.t, phase.Ballot, reply.Acceptor.Promised, "%s has refused the phase: %+v", source.NodeID, reply)
+		}
 	}
 }
 
@@ -54,7 +60,7 @@ func (p *proposer) chooseConfig(config, successor *routing.Config) {
 func (w *workspace) writeOpenInstances(c s3Client, file *clusterfile.File) {
 	secret, err := server.ReadSecretFile(w.getPath("cluster.secret"))
 	require.NoError(w.t, err)
-	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewOperatorCredentials(secret...)}) // The peer protocol version of 3f307f1.
+	pool := rpc.NewPool(rpc.PoolOptions{Credentials: rpc.NewPeerCredentials(secret...)})
 	defer pool.Close()
 	p := &proposer{t: w.t, transport: pool, ballot: paxos.Ballot{Round: 7, Nonce: 1}}
 	dispatcher := dispatch.New(dispatch.Options{Transport: pool, Seeds: []string{file.Nodes[0].Address}})
@@ -73,8 +79,9 @@ func (w *workspace) writeOpenInstances(c s3Client, file *clusterfile.File) {
 	entry.Version, entry.WriterID, entry.ModifiedAt = token.Version, token.WriterID, token.ModifiedAt
 	config, err = dispatcher.RefreshConfig(w.t.Context(), acceptedBucket)
 	require.NoError(w.t, err)
-	request := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: acceptedKey, Base: token.Version, Ballot: p.ballot}
+	request := &wire.InstancePaxosRequest{Fence: wire.NewFence(config), Key: acceptedKey, Base: token.Version}
 	request.Base.CASCount--
+	request.Ballot = paxos.Ballot{ConfigVersion: config.Version, Round: 1 << 20, Nonce: 1} // Above the promise for the token (W1).
 	p.callMajority(config, wire.MethodInstancePaxos, request, nil)
 	request.Value = entry
 	p.callMajority(config, wire.MethodInstancePaxos, request, body)

@@ -3,6 +3,7 @@ package upgrade
 import (
 	"fmt"
 	"io"
+	"log/slog"
 	"math"
 	"net/http"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/client"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/storage"
 	"github.com/reelhouse/reelstore/internal/tools/localcluster"
 )
@@ -69,6 +71,9 @@ func checkUpgrade(t *testing.T, archivePath string, mode restart) {
 	if written.formatVersion >= 3 {
 		w.checkOpenInstances(c)
 	}
+	if written.formatVersion >= 4 {
+		c.checkVersions(written.Versions)
+	}
 	moving := written.Snapshot.Buckets[movingBucket]
 	w.runCommand("bucket", "move", movingBucket, "--from", moving.Config.Move.From, "--to", moving.Config.Move.To, "--at", "now")
 	require.Equal(t, "committed", w.readConfig(movingBucket).Move.State)
@@ -106,6 +111,9 @@ func (w *workspace) extractFixture(archivePath string, mode restart) manifest {
 	written := readJSON[manifest](w.t, w.getPath(manifestName))
 	written.formatVersion = w.readIdentity("node-1").FormatVersion
 	for nodeID, value := range written.Marks {
+		if written.formatVersion >= 4 {
+			value = w.renewStamp(nodeID, value)
+		}
 		if !mode.isRebooted {
 			w.useMark(nodeID, func(mark *storage.FileMark) { mark.Reset(value) })
 		}
@@ -119,6 +127,19 @@ func (w *workspace) extractFixture(archivePath string, mode restart) manifest {
 		}
 	}
 	return written
+}
+
+// renewStamp makes the extracted files count as the node's own, not as a backup. It keeps the incarnation, and returns the new mark.
+func (w *workspace) renewStamp(nodeID string, value storage.MarkValue) storage.MarkValue {
+	mark := new(storage.MemoryMark)
+	mark.Reset(value)
+	store, err := storage.Open(storage.Options{Directory: w.getPath(nodeID), NodeID: routing.NodeID(nodeID), Mark: mark, SimulatesResume: true,
+		Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(w.t, err)
+	require.NoError(w.t, store.RenewStamp())
+	require.NoError(w.t, store.Close())
+	require.Equal(w.t, value.Incarnation, mark.Load().Incarnation)
+	return mark.Load()
 }
 
 // startCluster returns once the cluster is healthy and the copies of each bucket of expected match, without any read of

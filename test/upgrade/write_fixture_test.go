@@ -32,6 +32,9 @@ func TestWriteFixture(t *testing.T) {
 	dev, file := w.startDev()
 	c := openS3(t, file.Nodes[0], file)
 	w.writeBuckets(c)
+	w.runCommand("bucket", "create", versionedBucket, "--nodes", "node-1,node-2,node-3")
+	c.enableVersioning()
+	c.writeVersions("first")
 	w.writeKeys()
 	// A clean stop writes the index to tables, so the later crash leaves both tables and a log to replay.
 	require.NoError(t, dev.Process.Signal(os.Interrupt))
@@ -53,7 +56,8 @@ func TestWriteFixture(t *testing.T) {
 	require.NoError(t, syscall.Kill(file.Nodes[2].PID, syscall.SIGKILL))
 	c.deleteObject(objectsBucket, "chunked")
 	require.Empty(t, c.putObject(objectsBucket, "inline", "third", 1000))
-	written := manifest{Snapshot: w.takeSnapshot(c), Marks: map[string]storage.MarkValue{}}
+	c.writeVersions("second")
+	written := manifest{Snapshot: w.takeSnapshot(c), Versions: c.readVersions(), Marks: map[string]storage.MarkValue{}}
 	w.writeOpenInstances(c, file)
 	written.AcknowledgedCounts = c.interruptWrites(func() {
 		for _, node := range file.Nodes {
