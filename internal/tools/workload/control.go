@@ -25,8 +25,8 @@ const (
 	injectorPollFactor = 3
 )
 
-// controlBucket passes values between the processes of a run, through a bucket of the cluster under test. Nothing polls
-// it during the measured load.
+// controlBucket passes values between the processes of a run, through a bucket of the cluster under test. During the measured
+// load, only a process that interrupts a move polls it.
 type controlBucket struct {
 	store        driver.Driver
 	name         string

@@ -48,11 +48,10 @@ type sharedEvent struct {
 
 type sharedMove struct {
 	moveOutcome
-	Bucket      int
-	Keys        routing.Interval
-	From, To    string
-	At          time.Duration
-	PartitionID routing.PartitionID
+	Bucket   int
+	Keys     routing.Interval
+	From, To string
+	At       time.Duration
 }
 
 // sharedPartition is a partition whose config has changed since shard 0 started.
@@ -230,8 +229,7 @@ func (r *run) exportTimeline(start time.Time) *sharedTimeline {
 	for _, event := range r.events {
 		shared := sharedEvent{eventOutcome: event.eventOutcome, Node: event.node, DrainedNodes: event.drainedNodes}
 		for _, move := range event.moves {
-			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at,
-				move.getPartition().configs.getNewest().PartitionID})
+			shared.Moves = append(shared.Moves, sharedMove{move.moveOutcome, move.bucket.index, move.keys, move.from, move.to, move.at})
 		}
 		timeline.Events = append(timeline.Events, shared)
 	}
@@ -255,11 +253,11 @@ func (r *run) importTimeline(timeline *sharedTimeline) error {
 		event := events[index]
 		event.eventOutcome, event.node, event.drainedNodes = shared.eventOutcome, shared.Node, shared.DrainedNodes
 		for _, move := range shared.Moves {
-			if uint(move.Bucket) >= uint(len(buckets)) || findNode(r.nodes, move.To) == nil {
+			if uint(move.Bucket) >= uint(len(buckets)) || findNode(r.nodes, move.From) == nil || findNode(r.nodes, move.To) == nil {
 				return errDifferentWorkload
 			}
 			event.moves = append(event.moves, &plannedMove{bucket: buckets[move.Bucket], keys: move.Keys, from: move.From, to: move.To, at: move.At,
-				ended: make(chan struct{}), partitionID: move.PartitionID, moveOutcome: move.moveOutcome})
+				ended: make(chan struct{}), moveOutcome: move.moveOutcome})
 		}
 	}
 	for _, shared := range timeline.Changed {

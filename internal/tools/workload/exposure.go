@@ -91,7 +91,8 @@ func (e *plannedEvent) hasCausedMove(target *partition, observed *adminapi.Move)
 	from, to := string(observed.From), string(observed.To)
 	return slices.Contains(e.drainedNodes, from) || e.Action == spec.ActionMove && target.bucket.isChangePlanned.Load() &&
 		slices.ContainsFunc(e.moves, func(move *plannedMove) bool {
-			return move.bucket == target.bucket && move.keys.Contains(target.start) && move.from == from && move.to == to
+			return move.bucket == target.bucket && move.keys.Contains(target.start) && move.from == from && move.to == to &&
+				(move.AcceptedAt == 0 || move.AcceptedAt == observed.RequestedAt.UnixNano())
 		})
 }
 

@@ -22,8 +22,6 @@ const (
 	externalFaultDetail  = ", injected from outside"
 )
 
-var errForeignFault = errors.New("the fault is due on the node of another process")
-
 // performFault takes a node down and brings it back. If another process does that, it only observes it.
 func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 	if r.Target.Local == nil && !r.hasPhase(PhaseInject) {
@@ -32,9 +30,7 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 	event.Detail = event.node
 	if event.Node == spec.BackfillSource {
 		if err := r.waitForHalfway(ctx, event); err != nil {
-			if event.End = event.Start; errors.Is(err, errForeignFault) {
-				return nil
-			}
+			event.End = event.Start
 			return err
 		}
 	}
@@ -66,15 +62,17 @@ func (r *run) performFault(ctx context.Context, event *plannedEvent) error {
 }
 
 // waitForHalfway blocks until the pending copy holds half of the partition. On a local cluster it sets event.node to the
-// node from which that copy pulls; elsewhere to the outgoing one, on which the other processes rely.
+// node from which that copy pulls; elsewhere it keeps the outgoing one, on which the other processes rely.
 func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 	move := event.moves[0]
+	select {
+	case <-move.prepared:
+	case <-move.ended:
+	}
 	for {
-		if source, outgoing, fraction := r.readBackfillProgress(ctx, move); source != "" && fraction >= 0.5 {
-			if event.node = outgoing; r.Target.Local != nil {
+		if source, fraction := r.readBackfillProgress(ctx, move); source != "" && fraction >= 0.5 {
+			if r.Target.Local != nil {
 				event.node = source
-			} else if r.FaultNodeID != "" && outgoing != r.FaultNodeID {
-				return errForeignFault
 			}
 			event.Detail = fmt.Sprintf("%s, with %.0f%% of %s backfilled from %s", event.node, 100*fraction, move, source)
 			if fraction >= 1 {
@@ -90,15 +88,14 @@ func (r *run) waitForHalfway(ctx context.Context, event *plannedEvent) error {
 	}
 }
 
-// readBackfillProgress returns the node from which the move's destination pulls, or "", the node that it replaces, and how
-// much it holds, as a fraction of the preloaded objects.
-func (r *run) readBackfillProgress(ctx context.Context, move *plannedMove) (source, outgoing string, fraction float64) {
+// readBackfillProgress returns the node from which the move's destination pulls, or "", and how much it holds, as a fraction
+// of the preloaded objects.
+func (r *run) readBackfillProgress(ctx context.Context, move *plannedMove) (source string, fraction float64) {
 	reply, err := r.inspectCopy(ctx, move.getPartition(), findNode(r.nodes, move.to).Address)
 	if err != nil {
-		return "", "", 0
+		return "", 0
 	}
-	return string(reply.Progress.BackfillSource), string(reply.Config.Move.From),
-		float64(reply.ObjectCount) / float64(max(move.bucket.estimateObjectCount(reply.Config.Interval), 1))
+	return string(reply.Progress.BackfillSource), float64(reply.ObjectCount) / float64(max(move.bucket.estimateObjectCount(reply.Config.Interval), 1))
 }
 
 // awaitExternalFault lets shard 0 confirm that the declared fault happened, since a run without it would prove nothing.
@@ -126,7 +123,7 @@ func (r *run) awaitExternalFault(ctx context.Context, event *plannedEvent) error
 func (r *run) observeBackfillFault(ctx context.Context, event *plannedEvent) error {
 	move := event.moves[0]
 	select {
-	case <-move.accepted:
+	case <-move.prepared:
 	case <-move.ended:
 	}
 	event.node, event.Detail = move.from, move.from+externalFaultDetail
@@ -134,7 +131,7 @@ func (r *run) observeBackfillFault(ctx context.Context, event *plannedEvent) err
 	lastSource, fraction := "", 0.0
 	for failureCount := 0; failureCount < minProbeFailureCount; {
 		probedAt := r.getTime()
-		source, _, progress := r.readBackfillProgress(ctx, move)
+		source, progress := r.readBackfillProgress(ctx, move)
 		if failureCount == 0 {
 			fraction = max(fraction, progress)
 		}

@@ -9,10 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/reelhouse/reelstore/internal/access/dispatch"
-	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/tools/workload/spec"
-	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 // The actions that end a fault.
@@ -36,21 +33,6 @@ func (r *run) applyNodeAction(action, nodeID string) error {
 	return nil
 }
 
-// awaitInheritedFault reports whether this process's node has received the copy whose node event was planned to stop. The cluster
-// may move that copy within its zone. It sleeps until shortly before the event, and then asks only its own node.
-func (r *run) awaitInheritedFault(ctx context.Context, event *plannedEvent) bool {
-	const leadTime = 2 * time.Second
-	own := findNode(r.nodes, r.FaultNodeID)
-	if planned := findNode(r.nodes, event.node); event.Node != spec.BackfillSource || planned == nil || planned.Zone != own.Zone ||
-		event.moves[0].to == own.ID || r.sleepUntil(ctx, event.At.Duration-leadTime) != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, leadTime)
-	defer cancel()
-	reply, err := dispatch.Inspect(ctx, r.pool, own.Address, wire.InspectRequest{PartitionID: event.moves[0].partitionID})
-	return err == nil && reply.Config.FindSource(routing.NodeID(own.ID)) != nil
-}
-
 // injectFaults waits for shard 0's plan, and performs its faults with Options.FaultCommand.
 func (r *run) injectFaults(runCtx context.Context) error {
 	start, err := r.receivePlan(runCtx, faultPlanKey, r.StartAt)
@@ -59,10 +41,8 @@ func (r *run) injectFaults(runCtx context.Context) error {
 	}
 	r.loadStart.Store(&start)
 	ctx, cancel := context.WithDeadline(runCtx, r.getCompletionDeadline())
-	isForeign := func(event *plannedEvent) bool { return r.FaultNodeID != "" && event.node != r.FaultNodeID }
-	hasOwnFault := slices.ContainsFunc(r.events, func(event *plannedEvent) bool { return event.IsFault() && !isForeign(event) })
 	r.events = slices.DeleteFunc(r.events, func(event *plannedEvent) bool {
-		return !event.IsFault() || isForeign(event) && (hasOwnFault || !r.awaitInheritedFault(ctx, event))
+		return !event.IsFault() || r.FaultNodeID != "" && event.node != r.FaultNodeID
 	})
 	r.logf("The load starts at %d. This process injects %d faults.", start.Unix(), len(r.events))
 	var observers sync.WaitGroup
@@ -76,12 +56,9 @@ func (r *run) injectFaults(runCtx context.Context) error {
 			if err := r.waitForBuckets(ctx, []*bucket{move.bucket}); err != nil {
 				return err
 			}
-			before := move.getPartition().configs.getNewest()
+			move.prepared = make(chan struct{})
 			r.watchMove(ctx, move, &observers)
-			observers.Go(func() {
-				defer close(move.ended)
-				_ = waitForMoveEnd(ctx, move, before.Version+1) // Shard 0 reports a move that fails.
-			})
+			observers.Go(func() { r.followInterruptedMove(ctx, move) })
 		}
 	}
 	r.runTimeline(ctx, nil)

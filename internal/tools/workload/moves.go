@@ -106,13 +106,18 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 	}
 	r.requestedMoveCount.Add(1)
 	r.watchMove(ctx, move, &r.watchers)
+	markPrepared := sync.OnceFunc(func() { close(move.prepared) })
 	for requestedAt := r.getTime(); ; {
+		if move.prepared != nil {
+			if err := r.prepareInterruptedMove(ctx, move); err != nil {
+				return err
+			}
+			markPrepared()
+			requestedAt = r.getTime()
+		}
 		started, err := r.admin.MoveBucket(ctx, request)
 		if err == nil && started.Move != nil {
 			move.RequestedAt, move.AcceptedAt = requestedAt, started.Move.RequestedAt.UnixNano()
-			if move.accepted != nil {
-				close(move.accepted)
-			}
 			if started.End != keys.End {
 				err = errors.Join(r.refreshBucket(ctx, move.bucket), moveChildren(started.End))
 			}
@@ -124,13 +129,7 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 		}
 		switch config := target.configs.getNewest(); {
 		case config.IsMoving() || config.IsSplitting():
-		case move.accepted != nil && config.FindSource(request.From) == nil && config.FindSource(request.To) == nil &&
-			findZoneSource(config, r.nodes, move.from) != "":
-			// The cluster has moved the copy since the plan. The fault finds this move by its destination.
-			move.from = findZoneSource(config, r.nodes, move.from)
-			request.From = routing.NodeID(move.from)
-			address := findNode(r.nodes, move.from).Address
-			r.watchers.Go(func() { r.watchCopy(ctx, target, address, move.at, move.ended) })
+		case move.prepared != nil && config.FindSource(request.From) == nil: // The next attempt moves the copy back.
 		case config.FindSource(request.From) == nil || config.FindSource(request.To) != nil:
 			return g.replanMoves(ctx, move, keys)
 		case code != wire.CodeConflict:
@@ -144,11 +143,11 @@ func (g *moveGroup) performMove(ctx context.Context, move *plannedMove) error {
 
 // watchMove lets watchers record the configs of the old and new copies.
 func (r *run) watchMove(ctx context.Context, move *plannedMove, watchers *sync.WaitGroup) {
-	target, addresses := move.getPartition(), []string{findNode(r.nodes, move.to).Address}
+	target, addresses := move.getPartition(), []string{findNode(r.nodes, move.to).Address, findNode(r.nodes, move.from).Address}
 	for _, source := range target.configs.getNewest().Sources {
 		addresses = append(addresses, source.Address)
 	}
-	for _, address := range addresses {
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		watchers.Go(func() { r.watchCopy(ctx, target, address, move.at, move.ended) })
 	}
 }

@@ -51,10 +51,8 @@ type plannedMove struct {
 	at       time.Duration
 	previous *plannedMove  // Of the same partition.
 	ended    chan struct{} // Closed by shard 0.
-	// accepted is nil unless a fault interrupts the move. Shard 0 closes it once from is final.
-	accepted chan struct{}
-	// partitionID is set only in a plan that shard 0 has sent.
-	partitionID routing.PartitionID
+	// prepared is nil unless a fault interrupts the move. It is closed once no earlier move can be mistaken for this one.
+	prepared chan struct{}
 	moveOutcome
 }
 
@@ -210,7 +208,7 @@ func (p *planner) planEvents(workload *spec.Workload) ([]*plannedEvent, error) {
 			for move.previous != nil {
 				move = move.previous
 			}
-			event.moves, event.node, move.accepted = []*plannedMove{move}, move.from, make(chan struct{})
+			event.moves, event.node, move.prepared = []*plannedMove{move}, move.from, make(chan struct{})
 		}
 	}
 	return events, nil
@@ -223,16 +221,6 @@ func findNode(nodes []clusterfile.Node, nodeID string) *clusterfile.Node {
 		return &nodes[index]
 	}
 	return nil
-}
-
-// findZoneSource returns the node of a source of config in the zone of nodeID, or "".
-func findZoneSource(config *routing.Config, nodes []clusterfile.Node, nodeID string) string {
-	for index := range config.Sources {
-		if source := &config.Sources[index]; source.Zone == findNode(nodes, nodeID).Zone {
-			return string(source.NodeID)
-		}
-	}
-	return ""
 }
 
 func convertBool(isTrue bool) float64 {
