@@ -89,6 +89,32 @@ objects loaded in 197 s and were read back in 91 s.
 **Stale writers missed the outgoing copy** in 3 of 12 small runs, once clients preferred their open connections. A stale client
 whose pool can hold all nodes now stays connected to removed sources; then none of 12 runs missed it.
 
+## The tail of the preload
+**Problem.** On [450 servers](../measurements/full-size.md), the preload ended with 120 s at 20 to 50 uploads a second and shard, while most servers were idle.
+
+**The generator caused it,** as far as an emulation shows. A pipeline stayed with one random source, also after refusals. A slow server answers its peers first, so all
+pipelines that had drawn it ended last, although the other two copies were idle. The Go client would have left that server. No server code changed.
+
+`benchmarks/run-tunneled` emulated three one-core servers on a 32-core VM, with four of its cores. Three shards of eight pipelines loaded 48 buckets of 2,850 objects.
+Four busy loops shared the first server's core to make it slow. Figures are the seconds of each run; the first three rows alternated in pairs.
+
+| the pipeline | one slow server | no slow server |
+|---|---|---|
+| stays with its source (before) | 35.5, 39.1, 45.9, 54.7 | 21.0, 21.8, 18.9, 24.6, 19.3 |
+| leaves one whose latency exceeds 250 ms and twice that of another | 22.9, 21.4, 25.0 | 24.6, 21.9, 26.7, 24.9 |
+| the same with four times (chosen) | 27.4, 23.5, 24.5 | 21.3, 23.9, 22.4 |
+| takes the next source after a refusal | 25.3 | |
+| does so also after an answer that took 1 s | 32.1 | |
+| is routed as usual | 30.0 | |
+| stays, and the servers skip a lagging copy from a backlog of 2 MiB, not 64 | 64.6 | |
+| leaves after a refusal, with those servers | 34.2 | |
+
+The chosen rule takes 0.57 times as long beside a slow server, and 1.07 times without one, which is within the spread of the runs. The other variants were never committed.
+
+Wrong guesses: that the hottest buckets were last, and that the peers' backlog to the slow server held up its own requests. The smaller backlog made the tail longer, probably
+because fewer requests timed out, and a timeout had freed a pipeline. That run looked most like the real one: for 40 s each shard stored 200 to 400 objects a second,
+and two servers were under 25% busy. The last row shows why a refusal does not suffice as the signal: the slow server refused nothing in the tail.
+
 ## Coordination
 Each shard used to plan the events from its own lookup of all configs, and assumed the declared times of external faults. A kill
 halfway through a backfill has no such time. Now shard 0 publishes the plan and the measured times in a bucket of the store

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +81,7 @@ type bulkTransfer struct {
 	pipelineCount, depth int
 	successCount         atomic.Int64
 	byteCount            atomic.Int64
+	latencies            sync.Map // See newSourceSelector.
 }
 
 // newBulkTransfer returns a transfer whose clients the caller must close.
@@ -162,21 +163,24 @@ func (t *bulkTransfer) processSegments(ctx context.Context, segments []segment) 
 	})
 }
 
-// pipelineSegment sends the requests to one source. After a failure other than overload, or a split, they are routed as usual.
+// pipelineSegment sends the requests to one source at a time. After a failure other than overload, or a split, they are routed as usual.
 func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) error {
 	target := current.bucket.findPartition(current.keys.Start)
-	config := target.configs.getNewest()
-	sources := slices.Collect(config.GetNewSet().All())
-	direct := t.run.createBulkClient(config.Sources[sources[rand.N(len(sources))]].Address)
-	defer direct.Close()
-	var sender atomic.Pointer[client]
-	sender.Store(direct)
+	selector := newSourceSelector(target.configs.getNewest(), &t.latencies, t.run.createBulkClient)
+	defer selector.closeClients()
+	var isRouted atomic.Bool
 	return runParallel(ctx, min(t.depth, current.length), current.iterateObjects(), func(ctx context.Context, _ int, name objectName) error {
-		return t.processObject(ctx, name, func(lastErr error) *client {
-			if newest := target.configs.getNewest(); newest.Interval.End != current.keys.End || newest.IsSplitting() || lastErr != nil && wire.GetCode(lastErr) != wire.CodeOverloaded {
-				sender.Store(t.clients[0])
+		return t.processObject(ctx, name, func(perform func(*client) error) error {
+			if newest := target.configs.getNewest(); isRouted.Load() || newest.Interval.End != current.keys.End || newest.IsSplitting() {
+				isRouted.Store(true)
+				return perform(t.clients[0])
 			}
-			return sender.Load()
+			source, sentAt := selector.selectSource(), time.Now()
+			err := perform(source.client)
+			if source.recordOutcome(time.Since(sentAt), err); err != nil && wire.GetCode(err) != wire.CodeOverloaded {
+				isRouted.Store(true)
+			}
+			return err
 		})
 	})
 }
@@ -184,23 +188,23 @@ func (t *bulkTransfer) pipelineSegment(ctx context.Context, current segment) err
 // processObjects routes each request as usual.
 func (t *bulkTransfer) processObjects(ctx context.Context, objects iter.Seq[objectName]) error {
 	return runParallel(ctx, t.pipelineCount*t.depth, objects, func(ctx context.Context, worker int, name objectName) error {
-		return t.processObject(ctx, name, func(error) *client { return t.clients[worker%len(t.clients)] })
+		return t.processObject(ctx, name, func(perform func(*client) error) error { return perform(t.clients[worker%len(t.clients)]) })
 	})
 }
 
-func (t *bulkTransfer) processObject(ctx context.Context, name objectName, selectClient func(lastErr error) *client) error {
+// processObject calls route for each attempt, which passes the client of its choice to perform.
+func (t *bulkTransfer) processObject(ctx context.Context, name objectName, route func(perform func(*client) error) error) error {
 	call := t.template
 	call.bucket, call.key = name.bucket, name.key
-	var lastErr error
-	err := retryDuringProgress(ctx, &t.successCount, func() error {
-		call.client = selectClient(lastErr)
-		var byteCount int64
-		if byteCount, lastErr = t.run.performRequest(ctx, &call); lastErr != nil {
-			t.run.progress.countFailure(lastErr)
+	perform := func(sender *client) error {
+		call.client = sender
+		byteCount, err := t.run.performRequest(ctx, &call)
+		if t.byteCount.Add(byteCount); err != nil {
+			t.run.progress.countFailure(err)
 		}
-		t.byteCount.Add(byteCount)
-		return lastErr
-	})
+		return err
+	}
+	err := retryDuringProgress(ctx, &t.successCount, func() error { return route(perform) })
 	if err != nil {
 		return fmt.Errorf("%s/%s: %w", name.bucket.name, name.key, err)
 	}
