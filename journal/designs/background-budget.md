@@ -57,8 +57,30 @@ The run of 10.3 s killed node-1, probably the placer. With that victim and 9,000
 A thumbnail costs the destination 11 µs, against about 3 for TLS, the socket, the checksum and the write. The profile is flat: memtable inserts 1.9 µs, the
 transaction 1.4, the two scans of the verification 1.3, flushes and compactions 1.2, the connection 1.0, and cache misses in the key filter and the set of imported rows 1.1.
 
+On one-core machines with expensive packets, **the destination's core bounds a move, and the budget hardly does.** The slowest partition on
+[450 servers](../measurements/full-size.md) went to a server that was 74% busy and lost another 15% to its host. `benchmarks/run-tunneled` shows the same with 200 µs a packet
+on the two moving nodes, each about 50% busy before the move (a 32-core VM, with four of its cores; 1,900 operations a second on six nodes):
+
+| Move | Duration, s | Affected read p99, ms | The destination's core |
+|---|---|---|---|
+| 187,500 thumbnails | 9.7, 10.3, 8.3 | 32, 30, 34 | 80 to 96% busy |
+| The same without any wait for the budget, alternating (never committed) | 8.1, 7.2, 9.0 | 29, 26, 30 | 92 to 100% |
+| The same with the budget, and the source killed after 3.5 s | 10.6 | 31 | 81 to 93% |
+| 93,750 thumbnails | 5.6 | 31 | 95% |
+| 2,850 objects of 6.7 KB | 0.60 to 0.78 | | |
+| 10 objects, at 1,100 operations a second | 0.19 | | |
+
+So a small move does depend on its size; most of those on 450 servers had the same 19 MB. Dropping the budget would gain a seventh here, in two of three pairs. It stays,
+because it lowered the p99 on loopback.
+
+In a profile of one move at the lower rate, the destination spent about 4.3 s on it. The tunnel took about 1.6 s, TLS and the socket 0.3, and the log 0.3. The index took 1.0, the
+transactions 0.4, the verification's scans 0.3, and the comparison of feed rows 0.25. Receiving and writing the bytes is thus half of the time by itself, and no change of the
+import can halve a move.
+
 | Not built | Why |
 |---|---|
+| A default `--split-objects` of 150,000 | It spreads a bucket's move over twice as many destinations: 5.6 s against 9.4 s for each. But partitions never merge, twice as many nodes would be slowed at once, and an upgrade would split existing buckets. An operator can set it. |
+| Scan the local copy once for both verifications | It would save about 4%. |
 | Copy in key order | It would save about a quarter, and read bodies at random. |
 | Withdraw a raised transfer timeout after a fast reply | A fast reply of another transfer would then stall a slow one for good. A lost request still triples the timeout, for 90 s. |
 | Limit a node's hedges of chunks on a slow link | The attempts that expire before the link counts as saturated would still exceed 90 s at 3 Mbit/s, by an estimate. |

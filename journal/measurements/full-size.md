@@ -36,8 +36,8 @@ The p99 fell from the 131 / 239 ms of [270 servers](time-table.md), but the serv
 | Packets | During the load, reelstore took 19% of the servers' time, and interrupts and other processes, mostly the tunnel, 33%. A task waited for the core 46% of the time, although that was idle for 43%. |
 | A partition with two copies left | It waits for the slower one. Beside the silent server the write p99 was 334 ms, against 132 ms for the other buckets in the same minute. |
 | Clients on a starved machine | Generator 41 lost about 60% of its time to its host. Its packets rose from 8,600 to 46,000 a second, its tunnel dropped 39,399, and 47,725 operations failed in about 25 s. Generator 0 did the same in the warm-up, with 37,490 drops. No other generator had a failure or more than 788 drops. |
-| The end of the preload | The first shard had stored 99.6% of its objects after 60 s, and then 20 to 50 a second, with refusals for overload. The last shard ended after 180 s. Automatic splits are paused in that phase, so I suspect the hottest buckets; that is unproven. |
-| Moves under load | The slowest partition of the thumbnails took 34 s for 187,500 objects, against a limit of 0.64 s. Its two servers were 70 and 74% busy, and a move yields to requests. |
+| The end of the preload | The first shard had stored 99.6% of its objects after 60 s, and then 20 to 50 a second, with refusals for overload. The last shard ended after 180 s. I suspected the hottest buckets. A later emulation points to [the generator](../designs/load-generator.md#the-tail-of-the-preload), whose pipelines stayed with slow servers. |
+| Moves under load | The slowest partition of the thumbnails took 34 s for 187,500 objects, against a limit of 0.64 s. Its two servers were 70 and 74% busy, and lost another 11 and 15% to their hosts. [The destination's core](../designs/background-budget.md#what-stands-in-the-way) bounds such a move. |
 
 When the first shard's log showed the failures of the warm-up, I took them for a collapse of the whole cluster. The other 49 logs showed none at that time.
 
