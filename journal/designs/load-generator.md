@@ -96,7 +96,7 @@ whose pool can hold all nodes now stays connected to removed sources; then none 
 pipelines that had drawn it ended last, although the other two copies were idle. The Go client would have left that server. No server code changed.
 
 `benchmarks/run-tunneled` emulated three one-core servers on a 32-core VM, with four of its cores. Three shards of eight pipelines loaded 48 buckets of 2,850 objects.
-Four busy loops shared the first server's core to make it slow. Figures are the seconds of each run; the first three rows alternated in pairs.
+Four busy loops shared the first server's core to make it slow. Figures are the seconds of each run. The variants mostly alternated, but the chosen one ran beside a slow server ten minutes after the old one.
 
 | the pipeline | one slow server | no slow server |
 |---|---|---|
