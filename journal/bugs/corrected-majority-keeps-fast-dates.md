@@ -1,10 +1,20 @@
-# After two fast clocks, one fast clock dates all writes
+# After two fast clocks, one fast clock dated all writes
 
-**Open.** An independent test found it. [`clocks/corrected-majority-keeps-fast-dates`](../../test/knownissues/testdata/clocks/corrected-majority-keeps-fast-dates/run) shows it, as an expected failure of `TestScripts`. No fix has been tried; the one below is a suggestion.
+**Fixed.** An independent test found it, with the script `clocks/corrected-majority-keeps-fast-dates`. n1 was 10 minutes fast. n2
+was too for 15 s, and was corrected 60 s before the writes. `restore --at NOW` exited 0 and gave 12 of 12 keys a delete marker.
 
-**Promise.** versioning.md#restore: one wrong clock shifts the cluster's time by at most 100 ms.
-**Trigger.** n1 is 10 minutes fast. n2 is too for 15 s, and is corrected 60 s before the writes.
-**Result.** `restore --at NOW` exits 0 and gives 12 of 12 keys a delete marker (2 of 2; the versions remain). The control passes. fbce5825 deletes 5 of 12.
-**Cause.** `clustertime/clock.go`, `resistStepBack`, keeps `datingOffset` without a time limit while the fastest clock confirms it.
-By the code, that lasts until the last clock is corrected or the dating node restarts.
-**Suggested fix (not tried).** Follow a median that returns to the offset from before the last forward step. Simply removing the rule lets two slow clocks expire objects early.
+**Cause.** A node kept its dates while the fastest clock confirmed them, so that two slow clocks could not shorten the life of an
+object. One sample cannot tell two slow clocks from one fast one.
+
+**Fix.** Earlier samples can. A node remembers the offsets from its monotonic clock that the median has left by a step forward. A
+median that returns to one of them shows a correction, and the dates follow it after the usual 30 s.
+
+**Wrong guess.** That alone passed the script only 1 of 2 times, probably because a node's first sample can follow the step. So a
+sample that reads more clocks than any before also adds its slowest offset.
+
+**Cost.** A writer now also follows two slow clocks if both have, within 1 s, an error that it has dated by earlier, or that one
+clock had at its start. As with the other cases of [the design](../designs/cluster-time.md), an early expiry then needs a sweeper
+that has not seen the step. No message or record changes.
+
+**Tests.** `TestDatesFollowCorrectionOfFastMajority`, `TestDatesFollowCorrectionAfterDrift`, and as a guard
+`TestDatesResistTwoSlowClocksAfterStepForward`.

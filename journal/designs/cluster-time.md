@@ -7,7 +7,7 @@ a rule of 30 days delete objects that were a minute old. One wrong clock changed
 
 | | How | Ends |
 |---|---|---|
-| The date of a write | Every 10 s the node reads the clocks of the sources of its lowest partition, and advances their median by its monotonic clock. It uses its own clock within 100 ms of that. It steps back only 30 s after all those clocks have. | One wrong clock in any direction, and most clocks jumping back. |
+| The date of a write | Every 10 s the node reads the clocks of the sources of its lowest partition, and advances their median by its monotonic clock. It uses its own clock within 100 ms of that. It steps back only 30 s after all those clocks have, or after their median has undone a step forward. | One wrong clock in any direction, and most clocks jumping back. |
 | The age of a date | The node stores the periods in which it ran and the median made no step. An age is the running time since the median last passed that date. | Steps of any number of clocks, also across a restart. |
 
 An age belongs to a date and not to an entry, so moves, retags and imports restart none. For the time before a node's first sample
@@ -40,7 +40,8 @@ expiry of the objects that existed then. Earlier releases ignore the record, and
   slow. `TestFastClocksOfAllSourcesDoNotReachDateOfRule` is the expected failure.
 - A node whose first sample ever has only fast clocks overrates the ages of earlier objects. One whose history begins after the
   correction of clocks that were all slow does the same.
-- A writer follows slow clocks if all three that it reads are slow, or two at its start. A sweeper that reads other, right clocks
+- A writer follows slow clocks if all three that it reads are slow, or two at its start, or two by
+  [an error that it has seen before](../bugs/corrected-majority-keeps-fast-dates.md). A sweeper that reads other, right clocks
   has not seen that step. Closing this needs the steps of a partition's sources in its config or feed.
 - `restore --at` takes a wall-clock time, so it is wrong by the error of a majority.
 

@@ -20,6 +20,8 @@ const (
 	// backwardStepDelay is how long a step back must last before it affects dates. It spans several sampleIntervals, so
 	// that the History of each node that reads the same clocks has the step by then.
 	backwardStepDelay = 3 * sampleInterval
+	// maxFormerOffsetCount bounds estimate.formerOffsets.
+	maxFormerOffsetCount = 16
 )
 
 // Reading is the time of one node's wall clock at some moment between two uptimes of the reader.
@@ -36,7 +38,10 @@ type estimate struct {
 	slowestOffset time.Duration
 	datingOffset  time.Duration // medianOffset, unless resistStepBack resists a step back.
 	isConfirmed   bool          // A majority has agreed on the time in some sample.
-	steppedAt     time.Duration // The uptime since which all clocks have been behind datingOffset, or 0.
+	steppedAt     time.Duration // The uptime since which the clocks have demanded a step back of datingOffset, or 0.
+	// formerOffsets may have been right before most clocks stepped forward. The oldest is first.
+	formerOffsets   []time.Duration
+	maxReadingCount int // Of all samples.
 }
 
 // Clock is the median of several nodes' wall clocks, which the monotonic clock advances between samples. It is safe for
@@ -107,6 +112,7 @@ func (c *Clock) AddSample(readings []Reading) {
 		next.medianOffset = min(max(previous.medianOffset, lowOffsets[lowerMedian]), highOffsets[upperMedian])
 	}
 	next.datingOffset, next.isConfirmed = next.medianOffset, lowOffsets[upperMedian]-highOffsets[lowerMedian] <= maxSegmentError
+	next.updateFormerOffsets(cmp.Or(previous, &estimate{datingOffset: next.medianOffset}), len(readings))
 	if previous != nil && previous.isConfirmed {
 		next.isConfirmed = true
 		next.resistStepBack(previous, highOffsets[len(readings)-1])
@@ -115,11 +121,37 @@ func (c *Clock) AddSample(readings []Reading) {
 	c.estimate.Store(next)
 }
 
+func isSameOffset(first, second time.Duration) bool { return (first - second).Abs() <= maxSegmentError }
+
+// updateFormerOffsets adds the previous datingOffset if the median has stepped forward from it. A step may also precede the
+// first reading of a clock, so such a sample adds its slowest. An offset that the slowest clock still has follows that clock, so that
+// the drift of the monotonic clock does not outdate it.
+func (e *estimate) updateFormerOffsets(previous *estimate, readingCount int) {
+	for _, offset := range previous.formerOffsets {
+		if isSameOffset(offset, e.slowestOffset) {
+			offset = e.slowestOffset
+		}
+		if offset < previous.datingOffset-maxSegmentError { // Otherwise the dates have stepped back to it, or below it.
+			e.formerOffsets = append(e.formerOffsets, offset)
+		}
+	}
+	if e.medianOffset > previous.datingOffset+maxSegmentError {
+		e.formerOffsets = append(e.formerOffsets, previous.datingOffset)
+	}
+	if readingCount > previous.maxReadingCount && e.slowestOffset < e.medianOffset-maxSegmentError {
+		e.formerOffsets = append(e.formerOffsets, e.slowestOffset)
+	}
+	e.maxReadingCount = max(previous.maxReadingCount, readingCount)
+	e.formerOffsets = e.formerOffsets[max(len(e.formerOffsets)-maxFormerOffsetCount, 0):]
+}
+
 // resistStepBack keeps the previous datingOffset while the fastest clock confirms it, and for backwardStepDelay after that.
-// A date that is too early would shorten the life of its object.
+// A date that is too early would shorten the life of its object. A median that returns to one of formerOffsets shows a
+// correction, so the fastest clock then confirms nothing.
 func (e *estimate) resistStepBack(previous *estimate, fastestOffset time.Duration) {
 	lowestOffset := previous.datingOffset - maxSegmentError
-	if fastestOffset < lowestOffset {
+	isCorrection := slices.ContainsFunc(e.formerOffsets, func(offset time.Duration) bool { return isSameOffset(offset, e.medianOffset) })
+	if fastestOffset < lowestOffset || isCorrection && e.medianOffset < lowestOffset {
 		e.steppedAt = cmp.Or(previous.steppedAt, e.sampledAt)
 	}
 	if e.steppedAt != 0 && e.sampledAt-e.steppedAt >= backwardStepDelay {

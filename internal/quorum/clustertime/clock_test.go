@@ -85,6 +85,52 @@ func TestDatesStepBackOnlyAfterAllClocksHave(t *testing.T) {
 	require.Zero(t, f.sampleErrors(0, 0, -day))
 }
 
+func TestDatesFollowCorrectionOfFastMajority(t *testing.T) {
+	for name, samples := range map[string][][]time.Duration{
+		"two fast clocks":   {{0, 0, 0}, {day, day, 0}},
+		"three fast clocks": {{0, 0, 0}, {day, day, day}},
+		"at the start":      {{day, day, 0}},
+		"a late third":      {{day, day}, {day, day, 0}},
+		"two steps":         {{0, 0, 0}, {time.Hour, time.Hour, 0}, {day, day, 0}},
+		"after a slow time": {{-day, -day, -day}, {0, 0, 0}, {day, day, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			for _, clockErrors := range samples {
+				require.Equal(t, clockErrors[0], f.sampleErrors(clockErrors...))
+				f.uptime += time.Hour
+			}
+			require.Equal(t, day, f.sampleErrors(day, 0, 0), "another node's History may lack the step")
+			f.uptime += backwardStepDelay
+			require.Zero(t, f.sampleErrors(day, 0, 0))
+		})
+	}
+}
+
+func TestDatesFollowCorrectionAfterDrift(t *testing.T) {
+	f := newFixture()
+	f.sampleErrors(0, 0, 0)
+	var drift time.Duration
+	for range 10 {
+		f.uptime, drift = f.uptime+time.Hour, drift+maxSegmentError/2
+		f.sampleErrors(day+drift, day+drift, drift)
+	}
+	f.sampleErrors(day+drift, drift, drift)
+	f.uptime += backwardStepDelay
+	require.Equal(t, drift, f.sampleErrors(day+drift, drift, drift))
+}
+
+func TestDatesResistTwoSlowClocksAfterStepForward(t *testing.T) {
+	f := newFixture()
+	f.sampleErrors(-time.Hour, -time.Hour, -time.Hour)
+	f.sampleErrors(0, 0, 0)
+	for _, clockError := range []time.Duration{-time.Minute, -time.Minute, -day, -day} {
+		require.Zero(t, f.sampleErrors(clockError, 0, 0))
+		require.Zero(t, f.sampleErrors(clockError, clockError, 0))
+		f.uptime += time.Hour
+	}
+}
+
 func TestStepsAndDowntimeAddNoAge(t *testing.T) {
 	f := newFixture()
 	f.sampleErrors(0, 0, 0)
