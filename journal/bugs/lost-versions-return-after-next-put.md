@@ -8,9 +8,7 @@ the recovery, was listed after two puts, and became current when a client delete
 **Fix.** Before that version, the coordinator removes the rows of earlier epochs that lie above the current version. Making the newest
 of them the head would have kept more data, but needs a pass over every key before the bucket serves reads.
 
-A forced promotion can leave such rows too, and they are not removed. There a later head may still surface from an interrupted copy,
-and a competing write would admit the rows that the first one removes. Only
-[the delete of such a version](deleted-version-returns-after-forced-promotion.md) is fixed.
+A forced promotion can leave such rows too, which needs [one more step](lost-versions-return-after-forced-promotion.md).
 
 **Cost.** In a recovered bucket with versioning, one scan for the first version that each key gets after the recovery.
 

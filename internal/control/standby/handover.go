@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
+	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -173,6 +174,7 @@ func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID,
 			successor.Settings.SetOwnership(originSettings.GetOwnership())
 			successor.Settings.Versioning = cmp.Or(originSettings.Versioning, current.Settings.Versioning)
 			s.adoptHistoryStart(&successor.Settings, originSettings)
+			successor.Settings.Site.IsCompleteCopy = s.options.Directory.GetClusterVersion() >= version.Cluster5
 		}
 		return successor, nil
 	})

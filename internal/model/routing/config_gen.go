@@ -824,8 +824,8 @@ func (z *Settings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint8(o, uint8(z.Role))
 	o = msgp.AppendUint32(o, z.Generation)
 	o = msgp.AppendUint64(o, uint64(z.PeerID))
@@ -835,6 +835,7 @@ func (z *Site) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ImportID)
 	o = msgp.AppendUint32(o, z.DetachCount)
 	o = msgp.AppendUint32(o, z.RecreationCount)
+	o = msgp.AppendBool(o, z.IsCompleteCopy)
 	return
 }
 
@@ -927,6 +928,14 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.IsCompleteCopy, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IsCompleteCopy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -941,7 +950,7 @@ func (z *Site) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Site) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Location) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint8Size + msgp.Uint32Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Location) + msgp.Uint64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

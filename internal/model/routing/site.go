@@ -29,6 +29,11 @@ func (c *Config) HasUnchosenEntries() bool {
 	return c.Epoch == 0 || c.WasForced() || c.Settings.Site.Generation > 0
 }
 
+// MayBePartialCopy reports whether the bucket may have stopped copying an origin between the entries of one key (R22).
+func (c *Config) MayBePartialCopy() bool {
+	return c.Settings.Site.Generation > 0 && !c.Settings.Site.IsCompleteCopy
+}
+
 // IsHandingOverTo reports whether the bucket is fenced for a handover to standbyID.
 func (c *Config) IsHandingOverTo(standbyID PartitionID) bool {
 	return c.Settings.Site.Role == RoleHandingOver && c.Settings.Site.PeerID == standbyID
@@ -124,7 +129,7 @@ func (c *Config) checkPrimary() error {
 func (c *Config) changeSite(site Site) *Config {
 	settings := c.Settings
 	site.Generation, site.DetachCount, site.ImportID = settings.Site.Generation, settings.Site.DetachCount, settings.Site.ImportID
-	site.RecreationCount = settings.Site.RecreationCount
+	site.RecreationCount, site.IsCompleteCopy = settings.Site.RecreationCount, settings.Site.IsCompleteCopy
 	settings.Site = site
 	return c.ChangeSettings(settings)
 }

@@ -37,22 +37,40 @@ type Archive struct{ Quorum }
 // NeedsPreparation reports whether PrepareWrite may have anything to do for head.
 func NeedsPreparation(config *routing.Config, head *object.Entry) bool {
 	state := head.GetVersionState()
-	return state.HasVersion() || state.HasPendingChange() || config.WasForced()
+	return state.HasVersion() || state.HasPendingChange() || config.WasForced() || config.MayBePartialCopy()
 }
 
-// removeUnadmittedRows precedes the first version that key gets after a forced recovery. The survivor may have had rows above its
-// head, whose versions every read has reported as lost, and the new version would admit them.
-func (a Archive) removeUnadmittedRows(ctx context.Context, config *routing.Config, key string, currentID object.Version) error {
-	if !config.WasForced() || currentID.GetEpoch() >= config.Epoch {
+// isPartialCopy reports whether version, which may be zero, predates a promotion that may have kept an archive row and lost the heads
+// that follow its version.
+func isPartialCopy(config *routing.Config, version object.Version) bool {
+	return config.MayBePartialCopy() && version.IsBelow(object.GetUpgradeBase(0, config.Settings.Site.Generation))
+}
+
+// predatesLoss reports whether the version id predates a forced recovery or a forced promotion.
+func predatesLoss(config *routing.Config, id object.Version) bool {
+	return config.WasForced() && id.GetEpoch() < config.Epoch || isPartialCopy(config, id)
+}
+
+// removeUnadmittedRows precedes the first version that key gets after a forced recovery or promotion. That may have kept rows above
+// head, whose versions every read has reported as lost, and the new version would admit them. It may return ErrNeedsReissue.
+func (a Archive) removeUnadmittedRows(ctx context.Context, config *routing.Config, key string, head *object.Entry) error {
+	currentID := head.GetVersionState().ID
+	if !predatesLoss(config, currentID) {
 		return nil
 	}
 	rows := a.openKeyRows(config, key)
 	for position := object.FormatArchivePrefix(key); ; {
 		row, err := rows.findNextRow(ctx, position)
-		if err != nil || row == nil || !currentID.IsBelow(row.VersionState.ID) {
+		if err != nil || row == nil || row.VersionState.ID.IsBelow(currentID) {
 			return err
 		}
-		if position = row.Key; row.VersionState.ID.GetEpoch() < config.Epoch { // A later one is that of a competing write.
+		// An interrupted copy of a later head may still appear and need this row, until R7 has chosen a head in this bucket.
+		if isPartialCopy(config, head.Version) && (row.VersionState.ID != currentID || head.Version.IsBelow(row.Version)) {
+			return ErrNeedsReissue
+		} else if row.VersionState.ID == currentID {
+			return nil
+		}
+		if position = row.Key; predatesLoss(config, row.VersionState.ID) { // A later one is that of a competing write.
 			if err := a.removeRow(ctx, config, key, row.VersionState.ID); err != nil {
 				return err
 			}
@@ -60,8 +78,8 @@ func (a Archive) removeUnadmittedRows(ctx context.Context, config *routing.Confi
 	}
 }
 
-// ErrRowRemoved says that the current version cannot be archived under its ID, and needs wire.ReissueVersion.
-var ErrRowRemoved = wire.NewError(wire.CodeUnavailable, "the archive row of the current version has been removed")
+// ErrNeedsReissue says that wire.ReissueVersion must precede a new version.
+var ErrNeedsReissue = wire.NewError(wire.CodeUnavailable, "the archive rows of the key show writes that a forced recovery or promotion has lost")
 
 // readRecoveredRowVersion returns the Version of the archive row of head's version, if a forced recovery may have kept that row
 // and lost the heads that precede it, and otherwise zero. object.MaxVersion means that a lost head has deleted the version.
@@ -77,10 +95,10 @@ func (a Archive) readRecoveredRowVersion(ctx context.Context, config *routing.Co
 	return row.Entry.Version, nil
 }
 
-// PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2). It may return ErrRowRemoved.
+// PrepareWrite precedes each proposal that adds a version after head, which is chosen (A2). It may return ErrNeedsReissue.
 func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, key string, head Item, isNull bool) error {
 	state := head.Entry.GetVersionState()
-	if err := a.removeUnadmittedRows(ctx, config, key, state.ID); err != nil {
+	if err := a.removeUnadmittedRows(ctx, config, key, head.Entry); err != nil {
 		return err
 	} else if !state.IsKeptBy(isNull) {
 		return a.ApplyPendingChange(ctx, config, head.Entry)
@@ -91,7 +109,7 @@ func (a Archive) PrepareWrite(ctx context.Context, config *routing.Config, key s
 	if heldVersion, err := a.readRecoveredRowVersion(ctx, config, head.Entry); err != nil {
 		return err
 	} else if heldVersion == object.MaxVersion {
-		return ErrRowRemoved
+		return ErrNeedsReissue
 	} else if row.Version.IsBelow(heldVersion) {
 		// The held row has the tags of a lost head. The base of the next instance is above that, and below every later head.
 		row.Version = consensus.ComputeBase(consensus.ComputeSuccessor(config, key, head.Entry.Version))

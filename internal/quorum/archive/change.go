@@ -268,10 +268,19 @@ func (a Archive) prepareRestore(ctx context.Context, config *routing.Config, cha
 	return next, false, err
 }
 
-// prepareReissue repeats the current version under a new ID, if its archive row has been removed.
+// prepareReissue repeats a head that was copied from an origin, so that no later copied head can replace it. Otherwise it repeats the
+// current version under a new ID, if its archive row has been removed.
 func (a Archive) prepareReissue(ctx context.Context, config *routing.Config, change Change) (Item, error) {
 	head := change.Head
+	if isPartialCopy(config, head.Entry.Version) {
+		if err := a.ApplyPendingChange(ctx, config, head.Entry); err != nil {
+			return Item{}, err
+		}
+		return a.createRemovalHead(ctx, config, change, object.Version{})
+	}
 	if rowVersion, err := a.readRecoveredRowVersion(ctx, config, head.Entry); err != nil || rowVersion != object.MaxVersion {
+		return Item{}, err
+	} else if err := a.removeUnadmittedRows(ctx, config, change.Request.Key, head.Entry); err != nil {
 		return Item{}, err
 	} else if err := a.ApplyPendingChange(ctx, config, head.Entry); err != nil {
 		return Item{}, err

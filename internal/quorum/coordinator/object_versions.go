@@ -31,16 +31,21 @@ func (c *Coordinator) createVersionedToken(ctx context.Context, config *routing.
 	return token, err
 }
 
-// runWithArchivableHead runs addVersion, and runs it again if the current version of key has needed a new ID (A2).
+// maxReissueCount covers the repetition of a copied head, and a new ID for its version.
+const maxReissueCount = 2
+
+// runWithArchivableHead runs addVersion, and runs it again after each reissue that the head of key has needed (A2).
 func (c *Coordinator) runWithArchivableHead(ctx context.Context, config *routing.Config, key string, addVersion func() error) error {
-	if err := addVersion(); !errors.Is(err, archive.ErrRowRemoved) {
-		return err
-	}
-	_, err := c.repeatChange(ctx, config, &wire.ChangeVersionRequest{Key: key, Action: wire.ReissueVersion})
-	if wire.GetCode(err) == wire.CodeOutcomeUnknown { // The caller's own write has stored nothing.
-		return wire.NewError(wire.CodeUnavailable, "give the current version of key %q a new ID: %v", key, err)
-	} else if err != nil {
-		return err
+	for range maxReissueCount {
+		if err := addVersion(); !errors.Is(err, archive.ErrNeedsReissue) {
+			return err
+		}
+		_, err := c.repeatChange(ctx, config, &wire.ChangeVersionRequest{Key: key, Action: wire.ReissueVersion})
+		if wire.GetCode(err) == wire.CodeOutcomeUnknown { // The caller's own write has stored nothing.
+			return wire.NewError(wire.CodeUnavailable, "reissue the current version of key %q: %v", key, err)
+		} else if err != nil {
+			return err
+		}
 	}
 	return addVersion()
 }

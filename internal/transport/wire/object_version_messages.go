@@ -69,7 +69,8 @@ const (
 	ExpireVersion
 	// SetVersionACL is TagVersion for object.ACLAttribute. It changes only the current version.
 	SetVersionACL
-	// ReissueVersion gives the current version a new ID, if the old one can have no archive row. Only a coordinator uses it.
+	// ReissueVersion repeats a head from before a forced promotion, or gives the current version a new ID if the old one can have no
+	// archive row. Only a coordinator uses it.
 	ReissueVersion
 )
 
