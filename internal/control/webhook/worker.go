@@ -173,7 +173,8 @@ func (w *worker) recordProgress(ctx context.Context, batch watch.Batch) {
 	if wire.GetCode(err) == wire.CodeNotFound {
 		err = w.restoreCursor(ctx)
 	}
-	if w.savedAt, w.isDirty = time.Now(), err != nil; err != nil && ctx.Err() == nil {
+	// The cursor of a batch does not pass a change that was only accepted. That of a later batch does, so that no Flusher repeats it.
+	if w.savedAt, w.isDirty = time.Now(), err != nil || len(batch.Changes) > 0; err != nil && ctx.Err() == nil {
 		w.logFailure("webhook cannot save its cursor and will retry", err)
 	}
 }
