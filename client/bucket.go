@@ -26,7 +26,8 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return wrapError(ctx, "create bucket", name, "", err)
 }
 
-// DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object, a version or a delete marker.
+// DeleteBucket deletes a bucket. It fails with [ErrBucketNotEmpty] if the bucket holds an object, a version, a delete marker, or an
+// event that its webhook has not accepted yet.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	bound, release := c.bindContext(ctx)
 	defer release()

@@ -249,6 +249,8 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Admin.Register(mux)
 	n.Webhooks = webhook.NewService(webhook.Options{Directory: n.Directory, Dispatcher: n.Dispatcher, Caller: caller, Logger: options.Logger})
 	n.Webhooks.Register(mux)
+	flusher := webhook.NewFlusher(n.Webhooks)
+	n.Admin.SetEventFlusher(flusher.FlushBucket)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	n.ClientClocks = &clockskew.SharedClients{Caller: caller, GetClusterVersion: n.Directory.GetClusterVersion}
 	n.ClientClocks.Register(mux)
@@ -264,7 +266,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 		})
 	}
 	return []func(context.Context){n.Directory.Run, exchanger.Run, clients.ExchangeSlowReports, n.Admin.Run, reportUtilization,
-		recoverSources, n.sampleClocks, overdue.Run, imports.Run, n.sendHeartbeats}, nil
+		recoverSources, n.sampleClocks, overdue.Run, imports.Run, flusher.Run, n.sendHeartbeats}, nil
 }
 
 // advanceConfig has an unchanged successor chosen, which fences the requests of earlier versions.

@@ -28,7 +28,12 @@ func (s *Service) deleteBucket(ctx context.Context, request *adminapi.DeleteBuck
 	if err := requester.Authorize(ctx, config); err != nil {
 		return err
 	}
-	return s.options.Reconfigurer.DeleteBucket(ctx, config.PartitionID)
+	return s.options.Reconfigurer.DeleteBucket(ctx, config.PartitionID, s.flushEvents)
+}
+
+// SetEventFlusher makes flushEvents precede the deletion of an empty bucket. It is called before the node serves requests.
+func (s *Service) SetEventFlusher(flushEvents func(context.Context, *routing.Config) error) {
+	s.flushEvents = flushEvents
 }
 
 // readNameAfterFence is Directory.ReadName, but reports a free name only once no earlier command can take it.

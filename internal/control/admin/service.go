@@ -72,6 +72,7 @@ type Service struct {
 	options        Options
 	operations     map[string]operation
 	commands       *commandRunner
+	flushEvents    func(context.Context, *routing.Config) error
 	local          *localState
 	reporter       *monitor.Reporter
 	leadership     *monitor.Leadership

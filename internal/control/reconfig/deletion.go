@@ -22,7 +22,9 @@ const (
 
 // DeleteBucket seals the bucket, lists a quorum of each partition under that seal, and deletes or reopens it (R13, R17).
 // It returns once the name is free, or CodeNotEmpty.
-func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.PartitionID) error {
+//
+// beforeSeal, unless it is nil, runs once the open bucket has been found empty. Its error leaves the bucket as it is.
+func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.PartitionID, beforeSeal func(context.Context, *routing.Config) error) error {
 	if bucketID == routing.SystemBucketID {
 		return wire.NewError(wire.CodeInvalid, "the system bucket cannot be deleted")
 	}
@@ -38,6 +40,9 @@ func (r *Reconfigurer) DeleteBucket(ctx context.Context, bucketID routing.Partit
 				page, err := r.Coordinator.FindFirstItem(ctx, config, from)
 				return checkEmptyPage(config, page, err)
 			})
+			if err == nil && beforeSeal != nil {
+				err = beforeSeal(ctx, current)
+			}
 			if wire.GetCode(err) == wire.CodeUnavailable { // The listing may have met the seal of another deletion.
 				if newest, _ := r.Directory.ConfirmOpen(ctx, current); newest.Version > current.Version {
 					return nil, &wire.Status{Code: wire.CodeRedirect, Config: newest}

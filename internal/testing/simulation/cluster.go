@@ -197,7 +197,7 @@ func (c *cluster) abortSplit(via string, partitionID routing.PartitionID) (*rout
 
 func (c *cluster) deleteBucket(via string, partitionID routing.PartitionID) error {
 	return c.runCommand(via, func(ctx context.Context, running *node.Node) error {
-		return running.Reconfigurer.DeleteBucket(ctx, partitionID)
+		return running.Reconfigurer.DeleteBucket(ctx, partitionID, nil)
 	})
 }
 
