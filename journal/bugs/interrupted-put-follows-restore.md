@@ -25,3 +25,9 @@ was built.
 | Wait for every source | No restore could end while a node is down. |
 | Let the returning node propose an empty write against its overdue value | The feed carries accepted values, so its peers may hold the value before that. |
 | Void a minority's value from before the restore | A proposer that reaches two of three sources cannot tell it from an acknowledged value. The restore would first have to fence old tokens and complete every value that a quorum knows, and only then void the rest. That changes R7, W5 and the bucket's config. |
+| Let the token of every such put store a row on a quorum, as A2 does for other keys | Complete for new keys. But each put of a new key with versioning would take three rounds and two fsyncs instead of two and one, and leave a row to remove. Puts from before the enabling of versioning would stay uncovered. |
+| Add a delete marker when the late value is committed | A read can complete the value first, so the object would still appear. |
+
+With a silent source, a restore cannot learn of a key that only this source holds. So every fix either waits for that source, or
+changes the plain put or the rules for accepted values. The outcome is that of a put which runs while the restore does, and
+[the guarantees](../../docs/reference/guarantees.md#promises) allow a write with an unknown outcome to take effect at any later time.

@@ -12,6 +12,8 @@ import (
 
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/stretchr/testify/require"
+
+	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 )
 
 // presignV2 returns the query parameters of a version 2 signature of text.
@@ -94,4 +96,13 @@ func TestV2URLGrantsOnlyTheOperationThatItsSignatureCovers(t *testing.T) {
 		response, _ := sendRequest(t, test.method, gateway.S3Endpoint+test.target, "")
 		require.Equal(t, test.expected, response.StatusCode, "%s %s", test.method, test.target)
 	}
+}
+
+// The holder of botocore's URL for PutObjectLegalHold removes "?legal-hold", which the signature does not cover.
+func TestV2URLForUnsupportedOperationCannotUpload(t *testing.T) {
+	path, expiresAt := "/"+createBucket(t)+"/key", time.Now().Unix()+600
+	response, _ := sendRequest(t, http.MethodPut, gateway.S3Endpoint+path+"?"+presignV2(fmt.Sprintf("PUT\n\n\n%d\n%s", expiresAt, path), expiresAt), "other")
+	knownbug.ExpectFailure(t, "A version 2 presigned URL grants more than was signed", func(t require.TestingT) {
+		require.Equal(t, http.StatusForbidden, response.StatusCode)
+	})
 }
