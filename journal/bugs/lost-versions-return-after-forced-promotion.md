@@ -1,7 +1,8 @@
 # Versions and tags that a forced promotion has lost appear at their key's next put
 
 **Fixed.** It was found by reading, with [the same bug of forced recoveries](lost-versions-return-after-next-put.md), and shown in
-the simulation. A version was absent after the promotion, and was listed as noncurrent after a put.
+the simulation. A version was absent after the promotion, and was listed as noncurrent after a put. On real processes,
+`connectors/deleted-version-returns-after-forced-promotion` without its delete failed with fbce5825, and passed 3 of 3 with the fix.
 
 **Cause.** A standby stores archive rows before the head that admits them. A forced promotion can come between the two, and the
 key's next version admitted the rows.
@@ -13,7 +14,7 @@ with lost tags.
 
 **Cost.** With versioning, the first version of each key in a former standby takes one more round, a scan of its rows. A handover
 under cluster version 5 sets `Site.IsCompleteCopy`, which spares that. A key with such rows takes one more write, which a watch
-reports, and which fails a put with the Go client's `IfVersion` once.
+reports, and which fails a put with the Go client's `IfVersion` once. A coordinator of fbce5825 still admits the rows.
 
 **Tests.** `TestVersionThatForcedPromotionHasLostStaysLost`, `TestFirstVersionThatForcedPromotionHasLostStaysLost` and
 `TestTagsThatForcedPromotionHasLostStayLost`. `TestSlowPutKeepsVersionsThatLateCopyHasAdmitted` fails without the repeated head.
