@@ -2,9 +2,10 @@
 
 - **Script:** `overload/retry-storm-restarts-survivors`, from an independent test of fbce5825.
 - **Symptom:** after 75 s of overload with one of three nodes down, both others restarted themselves, and no bucket served again.
-- **Cause:** a reply after 2 s was discarded, so the number stood still, and the sessions expired after 60 s although both processes ran.
-- **Fix:** a heartbeat that times out is repeated with a timeout of 30 s, and that reply renews the session. A node with an open peer connection does not restart. [The design](../designs/heartbeat-sessions.md#restarts-of-healthy-nodes) has the argument for safety.
-- **Cost:** one more heartbeat for each that times out, and a ping to each connected peer in every round in which all partners are silent.
-- **Limit:** an overload that lets no reply pass for 60 s, and also breaks every peer connection, is indistinguishable from a network outage of that length.
-- **Tests:** `TestLateRepliesKeepSessions`, `TestOpenPeerConnectionOutlastsSessions`.
-- **Still open:** the fix passes only in the simulation. In the one run of [the script](../../test/knownissues/testdata/overload/retry-storm-restarts-survivors/run) on an idle machine, both survivors still restarted themselves, and no request succeeded afterwards. The cause of that has not been traced.
+- **Cause:** the clients' packets delayed those between the nodes by 10 s. The heartbeats' connections were closed as silent, and no dial succeeded for 90 s, so the sessions expired although both processes ran.
+- **First fix:** late replies renew a session, and an open peer connection postpones the restart. It passed only in the simulation, which delayed replies but lost no connection.
+- **Fix:** an expired session resumes if the node shows, by its partner's clock, that it has run throughout. [The design](../designs/heartbeat-sessions.md#resuming-an-expired-session) has the argument for safety.
+- **Result:** 3 of 3 runs pass on a 32-core VM, with 4 of its cores, and with clients that still collapse the network. In the two that were read, service returned 15 to 20 s after the storm, as its backlog ended.
+- **Cost:** 9 bytes for each heartbeat, four timer wake-ups a second, and up to 40 s more before a node without partners restarts.
+- **Limit:** a node still restarts after an hour without any heartbeat, or if it does not run for 1.6 s within an outage of over 60 s. A rollback looks the same as the latter.
+- **Tests:** `TestSessionsResumeAfterOverloadWithoutAnyHeartbeat`, `TestRolledBackNodeResumesNoExpiredSession`, `TestExpiredSessionResumesOnlyIfNodeHasRunThroughout`, `TestLateRepliesKeepSessions`.

@@ -80,6 +80,40 @@ The offer travels in the unused `Number` of an opening. fbce5825 ignores it and 
 | A session in the handshake of every peer connection, with numbers that rise with its traffic | It would cover every pair of sources, but changes the transport. Not built. |
 | Count a partner as silent after one failed new connection | See [the open bug](../bugs/reads-fail-with-connected-quorum.md). |
 
+## Resuming an expired session
+
+On real processes, the retry storm still restarted both survivors. `ss` showed why: the heartbeats' connection had a round trip of 10 s and a retransmission
+timeout of 32 s, the silence timeout had closed it, and no dial succeeded within its 1.5 s. For 90 s the overload was a network outage, so
+there was no late reply to accept. The first simulation delayed replies, but lost none, which was the wrong guess.
+
+| option | result |
+|---|---|
+| A connection for heartbeats with long timeouts | Reasoned only. With the round trip above, three lost segments in a row outlast the session. |
+| A partner stops the session's timer while it is overloaded | Unsafe: a node's stop causes that overload, and its snapshot of any age would pass. |
+| A session never expires once its partner is the only live one | Unsafe: a machine that votes for a second after its snapshot and is restored the next day would pass. It also covers only three nodes. |
+| Exclude the dead source by a config | Changes R2, R11 and R12, and still restarts the nodes. Not built. |
+| **The node proves that it has run throughout** | Chosen. It covers every cluster size, and network outages too. |
+
+The node counts its *running time*: it reads the clock four times a second, and one interval adds at most 1 s. Each reply within 300 ms gives it the
+offset of the partner's clock, and each request carries the reading that it predicts from that. An expired session continues only if the prediction is within 0.6 s.
+
+**Why a snapshot gains nothing.** Let a snapshot be restored at age *a*.
+
+- If the machine's clock resumes unchanged, the running time lacks *a*. If it jumps, it lacks at least *a* − 1 s. The offset was taken on arrival and the prediction
+  on sending, so transit only makes the prediction earlier. It therefore passes only for *a* ≤ 1.6 s, plus drift: 0.36 s at 100 ppm in the hour for which a
+  session is kept. The fault model already excepts snapshots under 2 s, which live heartbeats do not contradict either.
+- The offset changes only with a reply that continues the session, so a restored node cannot learn the new one from a refusal.
+- The first number after the expiry does not renew the session, because it contradicts no snapshot from the outage. The second does, as of the first one's arrival.
+- Sessions that have not expired, trust, interruptions and the wait for other partners are unchanged. A node that waits longer opens no connection meanwhile.
+
+**What is new in the assumptions.** A snapshot under 2 s old now passes in an outage of over 60 s too, where the restart used to catch it. And the clocks must run at the real rate:
+`CLOCK_MONOTONIC_RAW` is used because NTP would slew the monotonic clock of a restored machine until the missing time is made up. A hypervisor that
+did so to the hardware clock, or that stopped the partner's clock for just the snapshot's age, would hide a rollback if no heartbeat passed meanwhile. The 60 s rested on the partner's clock before.
+
+**Liveness.** A refusal after a round trip above 300 ms may be due to the delay, so it ends no session. A node that has such a session waits for silent partners until 20 rounds
+have failed a waiting connection, which can delay the restart of a cluster's last node by 40 s of dials. Stalls add up by what each exceeds 1 s, so
+a node that does not run for 1.6 s during the outage restarts as before. So does one beside partners of fbce5825, which skip the trailing field; it needs no cluster version.
+
 ## Removing each rule
 
 | removed | a test that fails |
@@ -101,6 +135,9 @@ The offer travels in the unused `Number` of an opening. fbce5825 ignores it and 
 | late replies renew a session | `TestLateRepliesKeepSessions` |
 | an open peer connection postpones the restart | `TestOpenPeerConnectionOutlastsSessions` |
 | peers are preferred | `TestSourcesOfBucketAreHeartbeatPartners` |
+| an expired session resumes | `TestSessionsResumeAfterOverloadWithoutAnyHeartbeat` |
+| only with a correct prediction | `TestRolledBackNodeResumesNoExpiredSession` |
+| the wait for its partner ends | `TestNodeWithResumableSessionsRestartsForWaitingConnections` |
 | the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |
 
 At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses
