@@ -112,7 +112,10 @@ func (r *request) setObjectBody(found *dispatch.Object, start, end int64) error 
 	case r.Method == http.MethodHead:
 		r.http.Response.Header.SetContentLength(int(end - start))
 	case found.Entry.IsInline():
-		r.http.Response.SetBodyRaw(found.Body)
+		if isRetained, err := r.setBufferedBody(found.Body); !isRetained {
+			found.Buffer.Release()
+			return err
+		}
 		r.http.SetUserValue("body", &bufferCloser{found.Buffer})
 	default:
 		if err := r.beginTransfer(false); err != nil {

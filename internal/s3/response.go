@@ -130,7 +130,8 @@ func (r *request) writeError(err error) s3error.Code {
 	}
 	r.setMarkerHeaders(err)
 	if document := r.createErrorDocument(err); r.Method != http.MethodHead {
-		_ = r.writeDocument(document) // It never fails.
+		r.http.SetContentType("application/xml")
+		r.http.Response.SetBodyRaw(document.finishDocument()) // Unlike writeDocument, this refuses no body.
 	}
 	return failure.Code
 }
@@ -156,8 +157,8 @@ func (d *xmlDocument) addFailure(failure *s3error.Error) {
 // writeDocument makes document the response's body. It returns nil, for the convenience of handlers.
 func (r *request) writeDocument(document *xmlDocument) error {
 	r.http.SetContentType("application/xml")
-	r.http.Response.SetBodyRaw(document.finishDocument())
-	return nil
+	_, err := r.setBufferedBody(document.finishDocument())
+	return err
 }
 
 func (r *request) writeNoContent() error {

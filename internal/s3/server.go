@@ -121,7 +121,7 @@ type Options struct {
 	// WaitingMemory bounds the bytes of partly received XML bodies and of responses that clients do not read.
 	WaitingMemory int64
 	MemoryBudget  *membudget.Budget // May be nil.
-	// SpillDirectory holds the partial chunks of slow uploads, in unlinked files. "" means os.TempDir.
+	// SpillDirectory holds the partial chunks of slow uploads and the responses to slow clients, in unlinked files. "" means os.TempDir.
 	SpillDirectory string
 	// GetSpillSpace returns the bytes that SpillDirectory can spare. nil means no limit.
 	GetSpillSpace func() int64

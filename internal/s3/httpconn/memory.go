@@ -3,9 +3,13 @@ package httpconn
 import (
 	"container/list"
 	"sync"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/membudget"
 )
+
+// minReclaimedStall is the time without any progress from which a client counts as stalled rather than slow.
+const minReclaimedStall = 2 * time.Second
 
 // memoryBudget bounds the memory that connections hold while they wait for their clients. Above the limit it closes the
 // connections that have gone longest without progress, so stalled clients cannot keep the memory from others.
@@ -40,6 +44,26 @@ func (b *memoryBudget) setCharge(holder *socket, byteCount int64) {
 	b.total += byteCount
 	b.shared.AddBytes(byteCount)
 	holder.charge = memoryCharge{byteCount, b.holders.PushBack(holder)}
+}
+
+// HasResponseMemory reports whether a response of byteCount can wait for its client without the closing of another connection. It keeps
+// a quarter of the limit free, for requests' bodies and for the responses that are about to be written.
+func (c *Connection) HasResponseMemory(byteCount int64) bool {
+	b := c.socket.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.total == 0 || b.total+byteCount <= b.shared.ComputeLimit(b.total, b.limit)/4*3
+}
+
+// CanReclaimMemory reports whether the connection that would be closed first for its memory, if any, has stalled.
+func (c *Connection) CanReclaimMemory() bool {
+	b, stallDuration := c.socket.budget, minReclaimedStall
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if oldest := b.holders.Front(); oldest != nil {
+		_ = oldest.Value.(*socket).raw.Control(func(descriptor uintptr) { stallDuration = measureStall(descriptor) }) // It fails only on a closed socket.
+	}
+	return stallDuration >= minReclaimedStall
 }
 
 func (b *memoryBudget) removeCharge(holder *socket) {

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"io"
+	"os"
 	"sync"
 	"time"
 
@@ -25,13 +26,14 @@ const (
 
 var largeBuffers = sync.Pool{New: func() any { return new([largeBufferSize]byte) }}
 
-// Download is a range of a chunked body. It is not safe for concurrent use.
+// Download is a range of a chunked body, or a spilled body. It is not safe for concurrent use.
 type Download struct {
 	manager     *Manager
 	ctx         context.Context
 	found       *dispatch.Object
-	offset, end int64  // The bytes that have not been read into a buffer.
-	unread      []byte // In smallBuffer or largeBuffer.
+	spillFile   *os.File // Replaces found, unless nil.
+	offset, end int64    // The bytes that have not been read into a buffer.
+	unread      []byte   // In smallBuffer or largeBuffer.
 	smallBuffer []byte
 	largeBuffer *[largeBufferSize]byte
 	slowUntil   int64 // The offset up to which the client counts as slow.
@@ -72,6 +74,11 @@ func (d *Download) selectBuffer() []byte {
 
 func (d *Download) readNextBuffer() error {
 	buffer, remaining := d.selectBuffer(), d.end-d.offset
+	if d.spillFile != nil {
+		count, err := d.spillFile.ReadAt(buffer[:min(int64(len(buffer)), remaining)], d.offset)
+		d.unread, d.offset = buffer[:count], d.offset+int64(count)
+		return err
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if local, isLocal := d.manager.store.(localStore); isLocal && d.readAhead == nil && d.largeBuffer != nil {
@@ -169,6 +176,7 @@ func (d *Download) releaseLargeBuffer() {
 func (d *Download) Close() error {
 	d.closeReadAhead()
 	d.releaseLargeBuffer()
-	d.unread, d.offset = nil, d.end
+	d.manager.closeSpillFile(d.spillFile)
+	d.unread, d.offset, d.spillFile = nil, d.end, nil
 	return nil
 }

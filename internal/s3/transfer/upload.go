@@ -234,15 +234,9 @@ func (r *receiver) reserveMemory(ctx context.Context, received *chunk, size int6
 // spillChunk copies up to capacity bytes of the body to the start of the spill file.
 func (r *receiver) spillChunk(capacity int64) (size int64, isLast bool, err error) {
 	if r.spillFile == nil {
-		if !r.manager.canHoldSpillFiles(r.manager.spillFileCount.Add(1)) {
-			r.manager.spillFileCount.Add(-1)
-			return 0, false, s3error.New(s3error.SlowDown, "the node is receiving more uploads than its memory and its disk can buffer")
+		if r.spillFile, err = r.manager.createSpillFile(); err != nil {
+			return 0, false, err
 		}
-		if r.spillFile, err = os.CreateTemp(r.manager.spillDirectory, "reelstore-upload-"); err != nil {
-			r.manager.spillFileCount.Add(-1)
-			return 0, false, createSpillError(err)
-		}
-		os.Remove(r.spillFile.Name())
 	}
 	buffer := make([]byte, smallBufferSize)
 	for size < capacity && !isLast {
@@ -267,12 +261,7 @@ func createSpillError(err error) error {
 	return s3error.New(s3error.ServiceUnavailable, "buffer the upload on disk: %v", err)
 }
 
-func (r *receiver) closeSpillFile() {
-	if r.spillFile != nil {
-		r.spillFile.Close()
-		r.manager.spillFileCount.Add(-1)
-	}
-}
+func (r *receiver) closeSpillFile() { r.manager.closeSpillFile(r.spillFile) }
 
 // fillBuffer treats only io.EOF as the end, whereas io.ReadFull would hide a reader's own io.ErrUnexpectedEOF.
 func fillBuffer(reader io.Reader, buffer []byte) (data []byte, isEnd bool, err error) {
