@@ -61,13 +61,15 @@ func TestRolledBackNodeResumesNoExpiredSession(t *testing.T) {
 		s.waitForSessions()
 		s.blockBackgroundEvidence()
 		outage := s.network.rejectMessages(matchRequests(wire.MethodHeartbeat), matchSender("a"), matchReceiver("c", "d", "e", "f", "g", "h"))
+		s.network.rejectMessages(matchRequests(wire.MethodHeartbeat), matchSender("c", "d", "e", "f", "g", "h"), matchReceiver("a")) // Their numbers would be evidence.
 		time.Sleep(continuity.SessionTimeout)
 		acknowledged := s.undoAcknowledgedWrite(minCoveredAge)
 		s.resumeMachines("a")
 		restored := s.getMachine("a").process.Load().endpoint
 		outage.releaseMessages()
-		s.requireReadRefused("a", "c")
+		require.ErrorIs(t, s.proveContinuity("a", stepTimeout), continuity.ErrBroken)
 		s.waitForNewIncarnation("a")
+		s.requireReadRefused("a", "c")
 		require.False(t, restored.hasPeerConnection.Load())
 		s.healCluster()
 		s.requireRead(acknowledged)
