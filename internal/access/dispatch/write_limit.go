@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxLimitedDuration bounds how long one step of a chunked upload waits for the write limit of a transfer.
+	// maxLimitedDuration bounds how long one step of a chunked upload waits for the write limit of a transfer or of slow sources.
 	maxLimitedDuration = 2 * time.Minute
 	// limitedRetryDelay is long, because each attempt sends the chunk again.
 	limitedRetryDelay = time.Second

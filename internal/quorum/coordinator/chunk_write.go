@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -17,7 +18,7 @@ func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, re
 	if err := c.waitForWriteLimit(ctx, config, len(body)); err != nil {
 		return err
 	}
-	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) error {
+	return runOperation(config, config.Interval.ComputeRoutingKey(request.Key), func(config *routing.Config) (err error) {
 		if err := checkReadRole(config, request.Key); err != nil { // A standby stores the chunks of its origin.
 			return err
 		}
@@ -27,17 +28,29 @@ func (c *Coordinator) WriteChunk(ctx context.Context, config *routing.Config, re
 		if err := c.checkFreeSpace(ctx, config, request.Key, wire.WriteBody); err != nil {
 			return err
 		}
+		window := c.chunkWindows.getWindow(config, c.Replicas.GetSyncLatency)
+		if err := window.acquireSlot(ctx, config); err != nil {
+			return err
+		}
+		sentAt, timeout := time.Now(), getRemainingTime(ctx)
+		defer func() { window.releaseSlot(sentAt, err) }()
 		waiters := make(chan peer.VoteWaiter, 1)
 		c.Caller.StartVote(peer.Request{Config: config, Targets: config.GetMembers(), Method: wire.MethodReplicateChunk,
 			Message: &wire.ReplicateChunkRequest{Fence: wire.NewFence(config), Chunk: request.Chunk, Checksum: request.Checksum},
 			Body:    body, BodyChecksums: checksums, Timeout: getTimeout(ctx), IsBulk: true,
 		}, releaseBody, func(waitForVotes peer.VoteWaiter) { waiters <- waitForVotes })
 		releaseBody = func() {} // This attempt's sends may outlast those of the next.
-		select {
-		case waitForVotes := <-waiters:
-			return finishChunkVote(ctx, waitForVotes)
-		case <-ctx.Done():
-			return wire.NewError(wire.CodeUnavailable, "too few sources of bucket %s stored chunk %s: %v", config.Name, request.Chunk, ctx.Err())
+		for lateness := time.After(timeout - timeout/chunkReplyDivisor); ; {
+			select {
+			case waitForVotes := <-waiters:
+				return finishChunkVote(ctx, waitForVotes)
+			case <-lateness:
+				if window.isQueueing(sentAt) {
+					return createSlowSourcesError(config)
+				}
+			case <-ctx.Done():
+				return wire.NewError(wire.CodeUnavailable, "too few sources of bucket %s stored chunk %s: %v", config.Name, request.Chunk, ctx.Err())
+			}
 		}
 	})
 }

@@ -48,6 +48,7 @@ type Coordinator struct {
 	writeBackBytes    atomic.Int64
 	startedWriteBytes atomic.Int64
 	writeLimits       writeLimits
+	chunkWindows      chunkWindows
 	keys              keyTable
 }
 

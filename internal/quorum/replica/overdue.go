@@ -100,3 +100,6 @@ func isDue(value *storage.Accepted, minAge time.Duration) bool {
 func PostponeValue(value *storage.Accepted) {
 	value.RetryAge.Store(int64(time.Since(value.AcceptedAt) + clock.AddJitter(overdueRetryDelay)))
 }
+
+// GetSyncLatency returns the recent mean duration of a commit on this node's disk.
+func (r *Registry) GetSyncLatency() time.Duration { return r.store.GetSyncLatency() }
