@@ -1,19 +1,22 @@
-# With slow fsyncs, a few concurrent clip uploads all fail
+# With slow fsyncs, a few concurrent clip uploads all failed
 
-**Open.** An independent test found it. [`overload/slow-fsync-fails-large-uploads`](../../test/knownissues/testdata/overload/slow-fsync-fails-large-uploads/run) shows it, as an expected failure of `TestScripts`. No fix has been tried; the one below is a suggestion.
+- **Script:** `overload/slow-fsync-fails-large-uploads`, from an independent test of fbce5825.
+- **Symptom:** with 200 ms for each fsync, 32 of 32 uploads of 6.7 MB by eight S3 clients got 503 after 3 s.
+- **Cause:** beside small writes, a store takes about two chunks for each fsync. Nothing limited the chunks in flight, so the queue outlasted their timeout, and held only chunks of failed uploads.
+- **Fix:** for each set of nodes, a coordinator sends as many chunks at a time as those stored in the last second, plus eight, or plus one if they or its own disk are slow. Others wait for a third of their timeout, and are then refused as a write limit, as is a late chunk while the sources make progress. Clients, those of fbce5825 too, repeat such a chunk with a new timeout for up to 2 minutes.
+- **Wrong guess:** a first burst of eight seemed small. But each source stores its own coordinator's chunks first, so with 500 ms none had a quorum in time, and all 16 uploads failed. With 200 ms, 1 of 32 did in one run. Hence the test of the local disk, whose slowness also explains 30 fsyncs without progress.
+- **Not taken:** a window in the client does not bound the sum of many clients. A larger share of the store for chunks would only move the threshold, and delay small writes.
+- **Tests:** `TestConcurrentUploadsSucceedOnSlowDisks`, `TestChunkWindowFollowsStoredChunks`, `TestSlowDiskExplainsUnansweredChunksForLimitedTime`.
 
-**Kind:** failed requests; the goodput of large uploads is zero.
+On a 32-core VM, with 4 of its cores, every upload now succeeds:
 
-**Trigger:** `strace` delays each fsync of three otherwise idle nodes by 200 ms. Eight S3 clients upload clips of 6.7 MB, one after the other, beside one upload of 7 KB a second.
+| fsync | clients | uploads | duration |
+|---|---|---|---|
+| 200 ms | 8 | 32 | 24.3, 25.0 and 25.5 s |
+| 200 ms | 48 | 48 | 40.7 s |
+| 500 ms | 8 | 16 | 47.3 s |
+| 80 ms | 48 | 48 | 15.1 s |
+| 30 ms | 48 | 144 | 19.0 s |
 
-**Expected:** slow uploads, at about the one clip a second that two clients get.
-
-**Got:** 32 of 32 uploads get 503 `ServiceUnavailable` after 3 s. With `FSYNC_DELAY=30ms CONCURRENCY=48 UPLOAD_COUNT=144`, which resembles a hard disk, 133 of 144 failed (one run, on two CPUs).
-
-**Repeated:** 3 of 3.
-
-**Control:** with 10 ms, all succeed. So do all with 200 ms and `CONCURRENCY=2`.
-
-**Cause:** for 2 s after any small write, a store admits only 4 MiB of chunks at a time (`maxSharedBulkBytes`, `internal/storage/commit.go:22`). That gives about 2 MiB per fsync, whatever the disk's bandwidth. Each upload queues six chunks, and each chunk has a fixed timeout of 3 s (`internal/access/dispatch/dispatcher.go:26`), which no server setting changes. One late chunk fails its whole upload. No upload is refused at its start, and chunks that have timed out are still written (`context.Background()`, `internal/quorum/replica/replica.go:171`). So the queue stays above 3 s, and holds only chunks of failed uploads.
-
-**Fix (untested):** scale the limit with the duration of an fsync, drop queued chunks whose deadline has passed, and extend a chunk's timeout while its sources make progress. Let new uploads wait for running ones.
+**Cost:** a native client sends a refused chunk again. On slow disks, an upload without a quorum fails up to 30 s later. With the data in memory, in alternating runs, one client
+uploaded 29 to 42 clips a second before and 27 to 40 afterwards (medians of seven: 39 and 38). Sixteen uploaded 32, 47 and 49 before, and 51, 52 and 53 afterwards.
