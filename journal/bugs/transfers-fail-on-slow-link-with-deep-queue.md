@@ -1,10 +1,15 @@
-# Transfers of 1 MB fail on a slow link with a deep queue
+# Transfers of 1 MB failed on a slow link with a deep queue
 
-**Open.** An independent test found it. [`applications/transfers-fail-on-slow-link-with-deep-queue`](../../test/knownissues/testdata/applications/transfers-fail-on-slow-link-with-deep-queue/run) shows it, as an expected failure of `TestScripts`. No fix has been tried; the one below is a suggestion.
+Fixed. An independent test of fbce5825 found it, with the script `applications/transfers-fail-on-slow-link-with-deep-queue`.
 
-- Kind: failed requests (large bodies must work down to 35 KB/s). It is related to [clients that overload their link](clients-overload-their-own-link.md), but needs neither load nor a stall.
-- Trigger: no fault. One Go client with default options puts or gets one object of 1 MB, alone on a link of 50 KB/s whose queue holds 2 s, as a mobile modem's can. The script runs 24 such clients, each on its own link.
-- Expected: each transfer ends after about 23 s. Got: more than half fail with `ErrUnavailable` after 95 s, and the others take 55 s or more.
-- Repeated: 3 of 3 runs, with 42 of 72 transfers (13 of 36 uploads, 29 of 36 downloads), under BBR. Control: with a queue of 200 ms, the only one in journal/designs/slow-links.md, 48 of 48 end after 23 s.
-- Cause: `ss` shows the one chunk on two or three bulk connections at once, each with its share of the rate. After the pacing has dropped the connections, the new handshake waits in the link's queue (inferred), so hedges start after `pacedHedgeDelay` (internal/access/dispatch/slow_link.go:34), before line 153 sees a transfer and postpones them. Nothing removes them later, because line 120 drops connections only if the limit falls, and it is 1 already. Every attempt then misses `maxTransitTime` (30 s), and the cycle repeats until `maxPacedDuration`. The error names the dial timeout of 1.5 s (internal/transport/rpc/pool.go:28), which is below the queue's delay.
-- Fix: while a paced chunk has an attempt that is receiving or sending bytes, close the connections of its other attempts. Scale the paced hedge delay and the dial timeout with the measured delay of the link.
+**How it showed.** One Go client put or got 1 MB on a link of 50 KB/s whose queue holds 2 s. Of 72 such transfers, 42 failed after 95 s, and the others took 55 s or more.
+
+**Cause.** After the pacing had dropped the connections, the new handshake waited in the link's queue for longer than the hedge delay. The chunk then travelled on two or three connections, each too slowly for the limit of 30 s, and nothing ended the duplicates.
+
+**Fix.** While a link carries one chunk at a time and an attempt is in transit, the operation starts no other, and closes the connections of those that are in transit too (`duplicate_transfers.go`). An attempt that has arrived and waits for its node stays: closing it would never let a slow disk finish. A longer dial timeout, which the report suggested, was not needed.
+
+In three runs of the script, all 72 transfers ended after 23 to 26 s. The control with a queue of 200 ms had taken 23 s.
+
+**Cost.** A duplicate may use the link for up to 100 ms, plus what it has put into the queue.
+
+**Test.** `TestChunkCrossesASlowLinkWithADeepQueueOnce` in `internal/access/dispatch`. Without the fix, its upload takes 66 s.

@@ -109,6 +109,10 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.scheduleAttempt(o.call.deadline, false)
 		return nil
 	}
+	if o.findCarrier() != nil { // The failure of another attempt is no reason to send the chunk twice.
+		o.nextAttemptAt = now.Add(pacedHedgeDelay)
+		return nil
+	}
 	chosen := o.selectNextCandidate(now)
 	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
 		return o.endRound(ctx, now)

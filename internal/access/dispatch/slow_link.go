@@ -96,7 +96,8 @@ type linkUse struct {
 	isInlinePut          bool
 	busyDuration         time.Duration
 	knownDropCount       int64
-	isReconnecting       bool // The link has carried nothing in this direction since a drop.
+	carrier              *server // Of the attempt that keeps the link; see duplicate_transfers.go.
+	isReconnecting       bool    // The link has carried nothing in this direction since a drop.
 }
 
 // beginLinkUse returns nil unless c is a bulk transfer or an inline put of a client that may need pacing.
@@ -152,6 +153,7 @@ func (o *operation) observeLink(ctx context.Context, now time.Time) time.Time {
 			}
 			if use.pacedLimit > 0 && len(o.outstanding) > 0 && age < maxPacedDuration {
 				o.call.deadline, o.nextAttemptAt = o.dispatcher.computeDeadline(ctx), now.Add(pacedHedgeDelay)
+				o.dropDuplicateTransfers()
 			}
 		} else if use.isReconnecting { // The time of the new handshakes does not show that the link is idle.
 			use.startedAt = now

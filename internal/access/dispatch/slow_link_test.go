@@ -25,7 +25,10 @@ type limitedLink struct {
 	maxCount       int // Of transits.
 }
 
-type transit struct{ isDropped bool }
+type transit struct {
+	address   string
+	isDropped bool
+}
 
 func (l *limitedLink) Send(address string, request rpc.Request, done func(rpc.Response, error)) {
 	if !request.IsBulk {
@@ -36,7 +39,7 @@ func (l *limitedLink) Send(address string, request rpc.Request, done func(rpc.Re
 	finish := func(response rpc.Response, err error) { once.Do(func() { done(response, err) }) }
 	time.AfterFunc(request.Timeout, func() { finish(rpc.Response{}, rpc.ErrTimeout) })
 	go func() {
-		if l.carryChunk() {
+		if l.carryChunk(address) {
 			l.Transport.Send(address, request, finish)
 		} else {
 			finish(rpc.Response{}, errors.New("dropped"))
@@ -44,9 +47,9 @@ func (l *limitedLink) Send(address string, request rpc.Request, done func(rpc.Re
 	}()
 }
 
-func (l *limitedLink) carryChunk() (isDelivered bool) {
+func (l *limitedLink) carryChunk(address string) (isDelivered bool) {
 	const stepsPerSecond = 200
-	own := new(transit)
+	own := &transit{address: address}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.transits = append(l.transits, own)
@@ -78,6 +81,8 @@ func (*limitedLink) IsTransferringWith(string, bool) bool { return false }
 func (*limitedLink) HasInputWithin(time.Duration) bool { return false }
 
 func (*limitedLink) DropSlowRequests() {}
+
+func (*limitedLink) DropBulkConnection(string) {}
 
 func (*limitedLink) DropSlowResponses() bool { return false }
 

@@ -37,6 +37,8 @@ type BulkObserver interface {
 	DropSlowRequests()
 	// DropBulkConnections fails the outstanding bulk calls, and so frees the link of their requests and responses.
 	DropBulkConnections()
+	// DropBulkConnection does so for the server at address only.
+	DropBulkConnection(address string)
 }
 
 // IsTransferring implements BulkObserver.
@@ -128,6 +130,16 @@ func (p *Pool) DropBulkConnections() {
 		if connection.route.isBulk {
 			connection.close(errSlowLink)
 		}
+	}
+}
+
+// DropBulkConnection implements BulkObserver.
+func (p *Pool) DropBulkConnection(address string) {
+	p.mutex.RLock()
+	connection := p.connections[route{address, true}]
+	p.mutex.RUnlock()
+	if connection != nil {
+		connection.close(errSlowLink)
 	}
 }
 
