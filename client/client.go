@@ -93,7 +93,8 @@ func New(options Options) (*Client, error) {
 	poolOptions.ReusesBodies = true
 	pool, addresses := rpc.NewPool(poolOptions), file.ListAddresses()
 	c := &Client{pool: pool, admin: adminapi.NewClient(pool, addresses), dispatcher: dispatch.New(dispatch.Options{
-		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections})}
+		Transport: pool, Seeds: addresses, Timeout: options.Timeout, ConnectionLimit: poolOptions.MaxConnections,
+		Congestion: getCongestionController(&options)})}
 	c.admin.ListKnownAddresses, c.admin.Timeout = c.dispatcher.ListKnownAddresses, cmp.Or(options.Timeout, dispatch.DefaultTimeout)
 	c.accessKey, c.secretKey = options.AccessKey, &options.SecretKey
 	c.admin.MayRenewTimeout = c.dispatcher.MayRenewTimeout

@@ -84,7 +84,7 @@ func (o *operation) dependsOnBusySource(now time.Time) bool {
 func (d *Dispatcher) startConnection(target *server, now time.Time) (isSupported bool) {
 	connector, isSupported := d.options.Transport.(rpc.Connector)
 	if isSupported && !d.options.Transport.IsConnected(target.address) && !target.isUnreachable(now) &&
-		target.nextBackgroundDialAt.isBefore(now) && d.dialBudget.ReserveBackgroundDial(now) {
+		target.nextBackgroundDialAt.isBefore(now) && d.dialBudget.ReserveBackgroundDial(now) && target.congestion.ReserveDial(now) {
 		target.nextBackgroundDialAt.store(now.Add(clock.AddJitter(backgroundRedialInterval)))
 		connector.Connect(target.address)
 	}

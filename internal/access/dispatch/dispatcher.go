@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/congestion"
 	"github.com/reelhouse/reelstore/internal/flow/handshake"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/flow/retry"
@@ -41,6 +42,9 @@ type Options struct {
 	// forward a request rather than connect to a source, and so does one that seldom uses the bucket. With 0, a
 	// dispatcher always connects.
 	ConnectionLimit int
+	// Congestion limits hedges and dials while answers are late. Dispatchers that reach one cluster over one route should
+	// share it. By default, each has its own.
+	Congestion *congestion.Controller
 	// LocalAddress is the address of the calling node, which is preferred when it is a source. A dispatcher that
 	// belongs to a node sends only to sources and cache nodes.
 	LocalAddress string
@@ -108,6 +112,9 @@ type Dispatcher struct {
 func New(options Options) *Dispatcher {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	options.QueueingAllowance = cmp.Or(options.QueueingAllowance, defaultQueueingAllowance)
+	if options.Congestion == nil {
+		options.Congestion = new(congestion.Controller)
+	}
 	if options.Clock == nil {
 		options.Clock = time.Now
 	}

@@ -94,6 +94,7 @@ type operation struct {
 	route                *route          // nil for a lookup, and for a request by the bucket's name.
 	partition            *partitionState // That of route.
 	routingKey           string
+	startedAt            time.Time // When it left the window.
 	cacheNodes           []*server // Preferred to the sources.
 	usesAllCacheNodes    bool      // Rather than the first of them.
 	isBusyClient         bool
@@ -169,6 +170,7 @@ func (d *Dispatcher) runOperation(ctx context.Context, c *call, start *route) (u
 	if failure != nil {
 		return 0, failure
 	}
+	o.startedAt = now
 	o.scheduleAttempt(now, false)
 	c.isAmongSmallPuts = d.recordSmallPut(c, 1)
 	o.link, o.nodeTransit = d.beginLinkUse(c, now), d.beginNodeChunkTransit(c, now)
@@ -239,7 +241,7 @@ func (o *operation) waitForResult(ctx context.Context, timeout time.Duration) (r
 }
 
 func (o *operation) sendAttempt(chosen candidate, now time.Time) {
-	c, served := o.call, o.route
+	c, served, record := o.call, o.route, o.beginCongestionRecord(chosen, now)
 	attempt := Attempt{Address: chosen.server.address, Method: c.method, Bucket: c.bucketName, Key: c.key,
 		Number: o.attemptCount, IsHedge: len(o.outstanding) > 0, IsForwarded: chosen.isForwarded}
 	if served != nil {
@@ -279,6 +281,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 				dispatcher.probeLinkQueue(chosen.server, now)
 			}
 		}
+		record.recordEnd(result, response.IsLocal, attempt.StartedAt)
 		if dispatcher.options.OnAttempt != nil {
 			ended := attempt
 			ended.Status, ended.Err = result.status, err

@@ -40,6 +40,7 @@ type retryState struct {
 	needsBudget       bool
 	isFreeRetryUsed   bool
 	isHedgeScheduled  bool // The next attempt is the free hedge.
+	wasWithheld       bool // Congestion control has delayed an attempt.
 	hasSourceAnswered bool
 	isSuperseded      bool
 	isHandshakeDenied bool      // The last CodeDenied may come from another cluster that has taken an address over.
@@ -77,6 +78,9 @@ func (o *operation) isConnected(target *server) bool {
 // A node may refuse such attempts for as long as it is saturated, so no client may depend on them alone. The wait for the
 // window therefore does not count: every request of a deep pipeline has waited. See journal/designs/bulk-clients.md.
 func (o *operation) isRetry(now time.Time) bool {
+	if o.wasWithheld && o.attemptCount == 0 {
+		return false // A refusal would waste the handshake for which it has waited.
+	}
 	if o.hasLongTimeout() {
 		return len(o.outstanding) > 0 && !o.wasRefused // After a refusal, the outstanding attempt may be a dropped hedge.
 	}
@@ -113,7 +117,12 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.nextAttemptAt = now.Add(pacedHedgeDelay)
 		return nil
 	}
-	chosen := o.selectNextCandidate(now)
+	chosen, isWithheld := o.selectAllowedCandidate(now)
+	if isWithheld {
+		o.wasWithheld = true
+		o.nextAttemptAt = now.Add(clock.AddJitter(o.computeRecheckInterval(now)))
+		return nil
+	}
 	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
 		return o.endRound(ctx, now)
 	}
@@ -144,8 +153,8 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 		o.dispatcher.dialBudget.RecordDial(now, slices.ContainsFunc(o.outstanding, o.isConnected))
 	}
 	o.isFreeRetryUsed = o.isFreeRetryUsed || o.isHedgeScheduled
-	o.tried, o.lastAttemptAt, o.lastServer = append(o.tried, chosen.server), now, chosen.server
 	o.sendAttempt(chosen, now)
+	o.tried, o.lastAttemptAt, o.lastServer = append(o.tried, chosen.server), now, chosen.server
 	o.scheduleHedge(chosen, now)
 	return nil
 }
@@ -173,7 +182,7 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 		o.scheduleAttempt(o.call.deadline, false) // With a hedge always outstanding, the refusal would end as an unknown outcome.
 		return nil
 	}
-	mayConfigBeStale := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now)
+	mayConfigBeStale := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now) && !o.isMerelyLate(now)
 	if o.route != nil && mayConfigBeStale && !o.hasFailedWith(wire.CodeOverloaded) {
 		o.startRefresh(ctx)
 	}
@@ -324,6 +333,9 @@ func (o *operation) handleFailure(result *attemptResult, status *wire.Status, no
 func (o *operation) describeTimeout(ctx context.Context) *wire.Status {
 	if o.lastFailure != nil {
 		return o.lastFailure
+	}
+	if o.wasWithheld && o.attemptCount == 0 {
+		return wire.NewError(wire.CodeOverloaded, "no connection was opened for bucket %q, because the nodes answer late", o.call.bucketName)
 	}
 	addresses := make([]string, len(o.outstanding))
 	for index, silent := range o.outstanding {

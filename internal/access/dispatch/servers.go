@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/flow/congestion"
 	"github.com/reelhouse/reelstore/internal/flow/health"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
@@ -48,6 +49,7 @@ type server struct {
 	address              string
 	rank                 uint64 // A hash of address that differs between clients.
 	endpoint             health.Endpoint
+	congestion           *congestion.Node
 	unreachableUntil     atomicTime
 	reporter             atomic.Pointer[server] // The node that has last hinted that this one is unreachable.
 	reportedSilentAt     atomicTime             // When a cellmate has last found the node silent; see silent_nodes.go.
@@ -67,7 +69,8 @@ type server struct {
 func (d *Dispatcher) getServer(address string) *server {
 	value, isFound := d.servers.Load(address)
 	if !isFound {
-		value, _ = d.servers.LoadOrStore(address, &server{address: address, rank: maphash.String(d.rankSeed, address)})
+		value, _ = d.servers.LoadOrStore(address, &server{address: address, rank: maphash.String(d.rankSeed, address),
+			congestion: d.options.Congestion.GetNode(address)})
 	}
 	return value.(*server) //nolint:forcetypeassert // The map holds one type.
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/reelhouse/reelstore/internal/flow/congestion"
 	"github.com/reelhouse/reelstore/internal/testing/bubble"
-	"github.com/reelhouse/reelstore/internal/testing/knownbug"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
@@ -23,6 +23,7 @@ type sharedLink struct {
 	// isAmplificationFree gives only first attempts a serviceTime, as if clients sent nothing else.
 	isAmplificationFree bool
 	counts              linkCounts
+	congestion          *congestion.Controller // With nil, each client has its own.
 }
 
 type linkCounts struct{ reads, failures, firstAttempts, firstHedges, furtherAttempts, pings, lookups, dials int }
@@ -113,7 +114,7 @@ func measureSharedLink(t *testing.T, link *sharedLink, stallDuration time.Durati
 		cluster, random := createLargeCluster(t, nodeCount), rand.New(rand.NewPCG(1, 2))
 		clients := make([]*Dispatcher, appServerCount+phoneCount)
 		for index := range clients {
-			options := Options{Seeds: []string{strconv.Itoa(index % nodeCount)}, ConnectionLimit: 2048,
+			options := Options{Seeds: []string{strconv.Itoa(index % nodeCount)}, ConnectionLimit: 2048, Congestion: link.congestion,
 				Transport: &sharedLinkTransport{link: link, cluster: cluster, connectedAt: map[string]time.Time{}, attemptCounts: map[string]int{}}}
 			configs := cluster.configs
 			if index >= appServerCount {
@@ -159,8 +160,16 @@ func TestReadsSucceedAfterAStallOfTheClientsSharedLink(t *testing.T) {
 	control := measureSharedLink(t, &sharedLink{isAmplificationFree: true}, stallDuration, capacityRatio)
 	require.Zero(t, control.failures, "the link has the capacity for the first attempts")
 
-	counts := measureSharedLink(t, &sharedLink{}, stallDuration, capacityRatio)
-	knownbug.ExpectFailure(t, "Go clients can overload their own saturated machine or link", func(t require.TestingT) {
-		require.Zero(t, counts.failures, "%+v", counts)
-	})
+	counts := measureSharedLink(t, &sharedLink{congestion: new(congestion.Controller)}, stallDuration, capacityRatio)
+	require.Zero(t, counts.failures, "%+v", counts)
+}
+
+func TestClientsOfSeparateProcessesSucceedAfterAStallOfTheirLink(t *testing.T) {
+	counts := measureSharedLink(t, &sharedLink{}, 500*time.Millisecond, 2)
+	require.Zero(t, counts.failures, "%+v", counts)
+}
+
+func TestClientsAddLittleToALoadAboveTheCapacityOfTheirLink(t *testing.T) {
+	counts := measureSharedLink(t, &sharedLink{congestion: new(congestion.Controller)}, 0, 1/1.3)
+	require.Less(t, counts.firstHedges+counts.furtherAttempts+counts.pings+counts.lookups+counts.dials, counts.firstAttempts/10, "%+v", counts)
 }

@@ -1,0 +1,149 @@
+package congestion
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A node's own sample counts for freshSampleLifetime. The cluster's then replaces it, and outlasts the pauses between a phone's requests.
+	freshSampleLifetime   = time.Second
+	clusterSampleLifetime = 30 * time.Second
+	// After currentSampleLifetime, a delay of d counts as d+d*d/growthScale, up to maxExtrapolatedDelay.
+	currentSampleLifetime = 100 * time.Millisecond
+	growthScale           = 25 * time.Millisecond
+	maxExtrapolatedDelay  = time.Second
+	// Silence counts as a delay from minNodeSilenceCount requests to a node, or minClusterSilenceCount hedges to all nodes.
+	// One operation sends fewer, so it is free to search for a node outside a silent zone.
+	minNodeSilenceCount    = 4
+	minClusterSilenceCount = 12
+	// A hedge waits for hedgeDelayFactor times the queueing delay. A handshake passes the queue twice more.
+	hedgeDelayFactor = 2
+	dialDelayFactor  = 4
+)
+
+// Controller holds the measurements of any number of clients of one cluster. The zero value is ready for concurrent use.
+type Controller struct {
+	cluster path
+	nodes   sync.Map // Address to *Node.
+}
+
+// Node is the part of a Controller that concerns one address.
+type Node struct {
+	path
+	cluster *path
+}
+
+// GetNode returns the same Node for each call with address.
+func (c *Controller) GetNode(address string) *Node {
+	node, isFound := c.nodes.Load(address)
+	if !isFound {
+		node, _ = c.nodes.LoadOrStore(address, &Node{cluster: &c.cluster})
+	}
+	return node.(*Node) //nolint:forcetypeassert // The map holds one type.
+}
+
+// EstimateLateness returns for how long the cluster's queues explain that a request is unanswered.
+func (c *Controller) EstimateLateness(now time.Time) time.Duration {
+	delay, _ := c.cluster.getQueueDelay(now, clusterSampleLifetime)
+	return hedgeDelayFactor * delay
+}
+
+// IsStalled reports whether many hedges in a row are unanswered.
+func (c *Controller) IsStalled(now time.Time) bool {
+	return c.cluster.measureSilence(now, minClusterSilenceCount) > 0
+}
+
+// Attempt describes a request that a client is about to send.
+type Attempt struct {
+	IsHedge bool // Another attempt of its operation is outstanding.
+	IsDial  bool // It needs a handshake.
+	// IsOptional is set for a hedge, and for a dial by a client that has another connection.
+	IsOptional bool
+	// IsUrgent is set once the operation cannot wait any longer and still leave a silent zone.
+	IsUrgent bool
+	// WaitDuration is the time since the operation's last attempt, or since its start.
+	WaitDuration time.Duration
+	// Awaited is the node of the last outstanding attempt, or nil.
+	Awaited *Node
+}
+
+// estimateDelay returns the queueing delay that answers have shown. A queue that was long may have grown since an old sample.
+func (n *Node) estimateDelay(now time.Time) time.Duration {
+	if delay, isKnown := n.getQueueDelay(now, freshSampleLifetime); isKnown {
+		return delay
+	}
+	if delay, isKnown := n.cluster.getQueueDelay(now, currentSampleLifetime); isKnown {
+		return delay
+	}
+	delay := n.cluster.getPeakDelay(now, clusterSampleLifetime)
+	return min(delay+squareDelay(delay, growthScale), max(delay, maxExtrapolatedDelay))
+}
+
+// Allows reports whether attempt may be sent to the node at now. An optional attempt must be likely to end long before the
+// operation has waited as long again, which no attempt does behind a shared queue. Silence and urgency let only probes pass,
+// whose prompt answer releases all other attempts. Dials are also spaced.
+func (n *Node) Allows(attempt Attempt, now time.Time) bool {
+	delay, factor := n.estimateDelay(now), time.Duration(hedgeDelayFactor)
+	if attempt.IsDial && !n.isDialDue(now, delay) {
+		return false
+	}
+	if !attempt.IsOptional {
+		return true
+	}
+	if attempt.IsDial {
+		if factor = dialDelayFactor; attempt.Awaited != nil { // A node that is slow but answers is not worth a handshake.
+			delay = max(delay, attempt.Awaited.estimateDelay(now))
+		}
+	}
+	if attempt.WaitDuration < factor*delay {
+		return attempt.IsUrgent && n.cluster.isProbeDue(now, delay)
+	}
+	silence, clusterSilence := n.measureSilence(now, minNodeSilenceCount), n.cluster.measureSilence(now, minClusterSilenceCount)
+	return (attempt.WaitDuration >= factor*silence || n.isProbeDue(now, silence)) &&
+		(attempt.WaitDuration >= factor*clusterSilence || n.cluster.isProbeDue(now, 0))
+}
+
+// RecordAttempt follows each request to the node. RecordAnswer, RecordSample or CancelAttempt follows it, unless the request times out.
+func (n *Node) RecordAttempt(attempt Attempt, now time.Time) {
+	n.recordRequest(now)
+	if attempt.IsDial {
+		n.recordDial(now, n.estimateDelay(now))
+	}
+	if attempt.IsOptional {
+		n.recordProbe(now)
+	}
+	if attempt.IsHedge {
+		n.cluster.recordRequest(now)
+		n.cluster.recordProbe(now)
+	}
+}
+
+// ReserveDial reports whether a dial that no request waits for may start, and if so records it.
+func (n *Node) ReserveDial(now time.Time) bool {
+	delay := n.estimateDelay(now)
+	isDue := n.isDialDue(now, delay)
+	if isDue {
+		n.recordDial(now, delay)
+	}
+	return isDue
+}
+
+// CancelAttempt records that attempt has failed without a timeout, as at a closed port.
+func (n *Node) CancelAttempt(attempt Attempt) {
+	if n.cancelRequest(); attempt.IsHedge {
+		n.cluster.cancelRequest()
+	}
+}
+
+// RecordAnswer records an answer whose latency does not measure a queue, such as that of a write.
+func (n *Node) RecordAnswer() {
+	n.endSilence()
+	n.cluster.endSilence()
+}
+
+// RecordSample records the answer at now to a request from sentAt that an idle node serves at once.
+func (n *Node) RecordSample(sentAt, now time.Time) {
+	n.recordSample(sentAt, now)
+	n.cluster.recordSample(sentAt, now)
+}
