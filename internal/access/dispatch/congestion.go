@@ -1,10 +1,12 @@
 package dispatch
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/base/clock"
 	"github.com/reelhouse/reelstore/internal/flow/congestion"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -28,19 +30,18 @@ func (o *operation) isCongestionControlled() bool {
 }
 
 func (o *operation) describeAttempt(chosen candidate, now time.Time) congestion.Attempt {
-	attempt := congestion.Attempt{IsHedge: len(o.outstanding) > 0, IsDial: !chosen.isConnected, WaitDuration: now.Sub(o.startedAt)}
-	if timeout := o.call.deadline.Sub(o.startedAt); attempt.WaitDuration >= min(maxLiveNodeWait, timeout/2) {
-		attempt.IsUrgent = attempt.WaitDuration >= min(o.dispatcher.options.Congestion.EstimateLateness(now), timeout*2/3)
+	if len(o.outstanding) == 0 {
+		return congestion.Attempt{IsDial: !chosen.isConnected}
 	}
-	if attempt.IsHedge {
-		attempt.WaitDuration, attempt.Awaited = now.Sub(o.lastAttemptAt), o.outstanding[len(o.outstanding)-1].congestion
-	}
-	attempt.IsOptional = attempt.IsHedge || attempt.IsDial && o.attemptCount == 0 && slices.ContainsFunc(o.dispatcher.connections.listServers(), o.isUsable)
-	return attempt
+	return congestion.Attempt{IsHedge: true, IsDial: !chosen.isConnected, IsUrgent: o.isUrgent(now),
+		WaitDuration: now.Sub(o.lastAttemptAt), Awaited: o.outstanding[len(o.outstanding)-1].congestion}
 }
 
-func (o *operation) isUsable(target *server) bool {
-	return o.isConnected(target) && !target.isUnreachable(o.startedAt)
+// isUrgent reports whether the operation must start to search for a node outside a silent zone. A long queue postpones that
+// search, but leaves it a third of the timeout.
+func (o *operation) isUrgent(now time.Time) bool {
+	age, timeout := now.Sub(o.startedAt), o.call.deadline.Sub(o.startedAt)
+	return age >= min(maxLiveNodeWait, timeout/2) && age >= min(o.dispatcher.options.Congestion.EstimateLateness(now), timeout*2/3)
 }
 
 // selectAllowedCandidate returns the best candidate that congestion control allows, or isWithheld if it allows none of them.
@@ -54,23 +55,43 @@ func (o *operation) selectAllowedCandidate(now time.Time) (chosen candidate, isW
 			return chosen, isWithheld
 		case isWithheld && chosen.cost >= costUnreachable:
 			return candidate{}, true
-		case !o.isCongestionControlled() || chosen.server.congestion.Allows(o.describeAttempt(chosen, now), now):
+		case !o.isCongestionControlled():
 			return chosen, false
 		}
-		o.tried, isWithheld = append(o.tried, chosen.server), true
+		switch chosen.server.congestion.CheckAttempt(o.describeAttempt(chosen, now), now) {
+		case congestion.Send:
+			return chosen, false
+		case congestion.Wait:
+			return candidate{}, true
+		case congestion.Divert:
+			o.tried, isWithheld = append(o.tried, chosen.server), true
+		}
 	}
 	return candidate{}, true
 }
 
-func (o *operation) computeRecheckInterval(now time.Time) time.Duration {
-	return min(max(now.Sub(o.startedAt)/recheckDivisor, minRecheckInterval), maxRecheckInterval)
+// withholdAttempt schedules the next decision. The candidates may all be silent because the config is stale, so it looks for a newer one.
+func (o *operation) withholdAttempt(ctx context.Context, now time.Time) {
+	interval := min(max(now.Sub(o.startedAt)/recheckDivisor, minRecheckInterval), maxRecheckInterval)
+	o.wasWithheld, o.nextAttemptAt = true, now.Add(clock.AddJitter(interval))
+	if len(o.outstanding) > 0 && o.isRefreshDue(now) && o.reserveLookup(now) {
+		o.startRefresh(ctx)
+	}
 }
 
-// isMerelyLate reports whether queues explain that the outstanding attempts are unanswered.
-func (o *operation) isMerelyLate(now time.Time) bool {
-	controller, attempt := o.dispatcher.options.Congestion, o.describeAttempt(candidate{isConnected: true}, now)
-	return o.isCongestionControlled() && attempt.IsHedge && !attempt.IsUrgent &&
-		(attempt.WaitDuration < controller.EstimateLateness(now) || controller.IsStalled(now))
+func (o *operation) reserveLookup(now time.Time) bool {
+	return !o.isRefreshing && o.outstanding[len(o.outstanding)-1].congestion.ReserveLookup(now, now.Sub(o.lastAttemptAt))
+}
+
+// mayRefreshAfterRound reports whether congestion control allows a lookup once every candidate has been tried.
+func (o *operation) mayRefreshAfterRound(now time.Time) bool {
+	return !o.isCongestionControlled() || len(o.outstanding) == 0 || o.isUrgent(now) || o.reserveLookup(now)
+}
+
+// isServedAtOnce reports whether an idle cluster answers the call without waiting for a disk write or for a cache node's round.
+func (o *operation) isServedAtOnce() bool {
+	token, isToken := o.call.message.(*wire.TokenRequest)
+	return o.call.class == classRead && len(o.cacheNodes) == 0 && (!isToken || token.Condition.Kind == wire.Unconditional)
 }
 
 // congestionRecord reports the end of one attempt to its node's congestion state. The zero value reports nothing.
@@ -85,20 +106,27 @@ func (o *operation) beginCongestionRecord(chosen candidate, now time.Time) conge
 	if !o.isCongestionControlled() {
 		return congestionRecord{}
 	}
-	record := congestionRecord{node: chosen.server.congestion, attempt: o.describeAttempt(chosen, now),
-		isSample: chosen.isConnected && o.call.class == classRead && len(o.cacheNodes) == 0}
+	record := congestionRecord{node: chosen.server.congestion, attempt: o.describeAttempt(chosen, now), isSample: o.isServedAtOnce()}
 	record.node.RecordAttempt(record.attempt, now)
 	return record
 }
 
-func (r congestionRecord) recordEnd(result *attemptResult, isLocal bool, sentAt time.Time) {
+func (r congestionRecord) recordEnd(result *attemptResult, isLocal bool, sentAt time.Time, roundTrip time.Duration) {
 	switch {
 	case r.node == nil || errors.Is(result.transportErr, rpc.ErrTimeout):
 	case result.status == nil || isLocal:
 		r.node.CancelAttempt(r.attempt)
 	case r.isSample && (result.status.Code == wire.CodeOK || result.status.Code == wire.CodeNotFound):
-		r.node.RecordSample(sentAt, sentAt.Add(result.latency))
+		r.node.RecordSample(congestion.Sample{SentAt: sentAt, IsDial: r.attempt.IsDial, RoundTrip: roundTrip, Load: getMaxLoad(result.status.Hints)}, sentAt.Add(result.latency))
 	default:
 		r.node.RecordAnswer()
 	}
+}
+
+// getMaxLoad accepts nil.
+func getMaxLoad(hints *wire.Hints) uint8 {
+	if hints == nil || len(hints.Loads) == 0 {
+		return 0
+	}
+	return slices.Max(hints.Loads)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/reelhouse/reelstore/internal/flow/congestion"
@@ -80,7 +81,6 @@ func TestSurvivorsServeThePhonesOfADeadNode(t *testing.T) {
 		}
 		reads.Wait()
 		time.Sleep(2 * DefaultTimeout) // The overtaken attempts and the lookups end.
-		t.Logf("%d reads have failed", failureCount.Load())
 		require.Less(t, int(failureCount.Load()), judgedSeconds*readRate/10)
 	})
 }
@@ -92,7 +92,7 @@ func TestPhoneLeavesASilentNodeAfterALateAnswer(t *testing.T) {
 			measureGet(t, dispatcher)
 			measureGet(t, dispatcher)
 			time.Sleep(DefaultTimeout)
-			dispatcher.getServer("h").congestion.RecordSample(time.Now().Add(-lateness), time.Now())
+			dispatcher.getServer("h").congestion.RecordSample(congestion.Sample{SentAt: time.Now().Add(-lateness)}, time.Now())
 			time.Sleep(time.Second)
 			cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "h")
 			require.Greater(t, measureGet(t, dispatcher), min(2*lateness, time.Second))
@@ -117,6 +117,47 @@ func TestClientsOfOneProcessLeaveASilentNodeTogether(t *testing.T) {
 		}
 		reads.Wait()
 		require.Less(t, time.Since(startedAt), 10*time.Millisecond)
+		time.Sleep(DefaultTimeout)
+	})
+}
+
+func TestConcurrentReadsFindTheSuccessorsOfSilentSources(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		dispatcher := cluster.createDispatcher(Options{QueueingAllowance: time.Minute})
+		dispatcher.AdvanceConfig(cluster.config)
+		measureGet(t, dispatcher)
+		time.Sleep(time.Minute)
+		cluster.config, cluster.script = createConfig(t, 7, 2, "d", "e", "f"), answerFrom(scriptedAnswer{isSilent: true}, "a", "b", "c")
+		var reads sync.WaitGroup
+		for range 300 {
+			reads.Go(func() { assert.Less(t, measureGet(t, dispatcher), DefaultTimeout/2) })
+			time.Sleep(time.Millisecond)
+		}
+		reads.Wait()
+		time.Sleep(DefaultTimeout)
+	})
+}
+
+func TestPhoneOfABusyClusterSendsNothingElseForALateAnswer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.hints = &wire.Hints{Loads: []uint8{0, 40, 0}}
+		dispatcher := New(Options{Transport: &handshakingTransport{Transport: &connection{cluster: cluster}}, Seeds: []string{"h"}, ConnectionLimit: 3})
+		measureGet(t, dispatcher)
+		time.Sleep(5 * time.Second)
+		cluster.script = func(sentRequest) scriptedAnswer { return scriptedAnswer{delay: 150 * time.Millisecond} }
+		measureGet(t, dispatcher)
+		require.Len(t, cluster.requests, 2)
+	})
+}
+
+func TestPhoneOfABusyClusterLeavesASilentNode(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.hints = &wire.Hints{Loads: []uint8{120, 120, 120}}
+		dispatcher := New(Options{Transport: &handshakingTransport{Transport: &connection{cluster: cluster}}, Seeds: []string{"h"}, ConnectionLimit: 3})
+		measureGet(t, dispatcher)
+		time.Sleep(5 * time.Second)
+		cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "h")
+		require.Less(t, measureGet(t, dispatcher), 400*time.Millisecond)
 		time.Sleep(DefaultTimeout)
 	})
 }

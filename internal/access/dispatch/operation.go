@@ -281,7 +281,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 				dispatcher.probeLinkQueue(chosen.server, now)
 			}
 		}
-		record.recordEnd(result, response.IsLocal, attempt.StartedAt)
+		record.recordEnd(result, response.IsLocal, attempt.StartedAt, dispatcher.getRoundTrip())
 		if dispatcher.options.OnAttempt != nil {
 			ended := attempt
 			ended.Status, ended.Err = result.status, err

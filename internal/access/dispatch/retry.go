@@ -119,8 +119,7 @@ func (o *operation) startNextAttempt(ctx context.Context, now time.Time) *wire.S
 	}
 	chosen, isWithheld := o.selectAllowedCandidate(now)
 	if isWithheld {
-		o.wasWithheld = true
-		o.nextAttemptAt = now.Add(clock.AddJitter(o.computeRecheckInterval(now)))
+		o.withholdAttempt(ctx, now)
 		return nil
 	}
 	if chosen.server == nil || len(o.outstanding) == maxOutstandingCount || o.route == nil && len(o.tried) == maxLookupsPerRound {
@@ -182,8 +181,7 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 		o.scheduleAttempt(o.call.deadline, false) // With a hedge always outstanding, the refusal would end as an unknown outcome.
 		return nil
 	}
-	mayConfigBeStale := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now) && !o.isMerelyLate(now)
-	if o.route != nil && mayConfigBeStale && !o.hasFailedWith(wire.CodeOverloaded) {
+	if o.isRefreshDue(now) && o.mayRefreshAfterRound(now) {
 		o.startRefresh(ctx)
 	}
 	if len(o.outstanding) == 0 && !o.hasFailedWith(wire.CodeOverloaded) {
@@ -207,6 +205,11 @@ func (o *operation) endRound(ctx context.Context, now time.Time) *wire.Status {
 	o.tried, o.retryAfter, o.hasSourceAnswered = o.tried[:0], 0, o.hasSourceAnswered && o.hasFailedWith(wire.CodeOverloaded)
 	o.scheduleAttempt(now.Add(delay), true)
 	return nil
+}
+
+func (o *operation) isRefreshDue(now time.Time) bool {
+	mayConfigBeStale := len(o.outstanding) == 0 || now.Sub(o.firstAttemptAt) > silenceBeforeRefresh && !o.isAwaitingLiveNode(now)
+	return o.route != nil && mayConfigBeStale && !o.hasFailedWith(wire.CodeOverloaded)
 }
 
 // isAwaitingLiveNode reports whether the request only waits at a node that answers others. That node redirects it or

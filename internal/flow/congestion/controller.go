@@ -49,22 +49,15 @@ func (c *Controller) EstimateLateness(now time.Time) time.Duration {
 	return hedgeDelayFactor * delay
 }
 
-// IsStalled reports whether many hedges in a row are unanswered.
-func (c *Controller) IsStalled(now time.Time) bool {
-	return c.cluster.measureSilence(now, minClusterSilenceCount) > 0
-}
-
 // Attempt describes a request that a client is about to send.
 type Attempt struct {
 	IsHedge bool // Another attempt of its operation is outstanding.
 	IsDial  bool // It needs a handshake.
-	// IsOptional is set for a hedge, and for a dial by a client that has another connection.
-	IsOptional bool
 	// IsUrgent is set once the operation cannot wait any longer and still leave a silent zone.
 	IsUrgent bool
-	// WaitDuration is the time since the operation's last attempt, or since its start.
+	// WaitDuration is the time since the operation's last attempt.
 	WaitDuration time.Duration
-	// Awaited is the node of the last outstanding attempt, or nil.
+	// Awaited is the node of the last outstanding attempt. A hedge requires it.
 	Awaited *Node
 }
 
@@ -80,28 +73,44 @@ func (n *Node) estimateDelay(now time.Time) time.Duration {
 	return min(delay+squareDelay(delay, growthScale), max(delay, maxExtrapolatedDelay))
 }
 
-// Allows reports whether attempt may be sent to the node at now. An optional attempt must be likely to end long before the
-// operation has waited as long again, which no attempt does behind a shared queue. Silence and urgency let only probes pass,
-// whose prompt answer releases all other attempts. Dials are also spaced.
-func (n *Node) Allows(attempt Attempt, now time.Time) bool {
-	delay, factor := n.estimateDelay(now), time.Duration(hedgeDelayFactor)
-	if attempt.IsDial && !n.isDialDue(now, delay) {
-		return false
+// Verdict is the decision about an Attempt.
+type Verdict uint8
+
+// The values of Verdict.
+const (
+	Send   Verdict = iota // The attempt may be sent.
+	Divert                // The node gets no more such attempts for now, but another may.
+	Wait                  // Queues explain that the outstanding attempts are unanswered.
+)
+
+// CheckAttempt decides whether attempt may be sent to the node at now. A hedge must be likely to end long before the operation
+// has waited as long again, which no attempt does behind a shared queue. Silence and urgency let only probes pass, whose prompt
+// answer releases all other attempts. Dials are also spaced.
+func (n *Node) CheckAttempt(attempt Attempt, now time.Time) Verdict {
+	if !attempt.IsHedge && !attempt.IsDial {
+		return Send
 	}
-	if !attempt.IsOptional {
-		return true
+	delay := n.estimateDelay(now)
+	switch {
+	case attempt.IsDial && !n.isDialDue(now, delay):
+		return Divert
+	case !attempt.IsHedge:
+		return Send
 	}
-	if attempt.IsDial {
-		if factor = dialDelayFactor; attempt.Awaited != nil { // A node that is slow but answers is not worth a handshake.
-			delay = max(delay, attempt.Awaited.estimateDelay(now))
-		}
+	factor := time.Duration(hedgeDelayFactor)
+	if attempt.IsDial { // A node that is slow but answers is not worth a handshake.
+		factor, delay = dialDelayFactor, max(delay, attempt.Awaited.estimateDelay(now))
 	}
-	if attempt.WaitDuration < factor*delay {
-		return attempt.IsUrgent && n.cluster.isProbeDue(now, delay)
+	isLate := attempt.WaitDuration < factor*delay
+	switch silence := n.measureSilence(now, minNodeSilenceCount); {
+	case isLate && (!attempt.IsUrgent || !n.cluster.isProbeDue(now, delay)):
+		return Wait
+	case attempt.WaitDuration < factor*n.cluster.measureSilence(now, minClusterSilenceCount) && !n.cluster.isProbeDue(now, 0):
+		return Wait
+	case attempt.WaitDuration < factor*silence && !n.isProbeDue(now, silence):
+		return Divert
 	}
-	silence, clusterSilence := n.measureSilence(now, minNodeSilenceCount), n.cluster.measureSilence(now, minClusterSilenceCount)
-	return (attempt.WaitDuration >= factor*silence || n.isProbeDue(now, silence)) &&
-		(attempt.WaitDuration >= factor*clusterSilence || n.cluster.isProbeDue(now, 0))
+	return Send
 }
 
 // RecordAttempt follows each request to the node. RecordAnswer, RecordSample or CancelAttempt follows it, unless the request times out.
@@ -110,10 +119,8 @@ func (n *Node) RecordAttempt(attempt Attempt, now time.Time) {
 	if attempt.IsDial {
 		n.recordDial(now, n.estimateDelay(now))
 	}
-	if attempt.IsOptional {
-		n.recordProbe(now)
-	}
 	if attempt.IsHedge {
+		n.recordProbe(now)
 		n.cluster.recordRequest(now)
 		n.cluster.recordProbe(now)
 	}
@@ -129,6 +136,16 @@ func (n *Node) ReserveDial(now time.Time) bool {
 	return isDue
 }
 
+// ReserveLookup reports whether an operation that has waited at the node for waitDuration may look for a newer config. The
+// lookup may need a handshake. While many hedges in a row are unanswered, it is a probe.
+func (n *Node) ReserveLookup(now time.Time, waitDuration time.Duration) bool {
+	if waitDuration < dialDelayFactor*n.estimateDelay(now) || n.cluster.measureSilence(now, minClusterSilenceCount) > 0 && !n.cluster.isProbeDue(now, 0) {
+		return false
+	}
+	n.cluster.recordProbe(now)
+	return true
+}
+
 // CancelAttempt records that attempt has failed without a timeout, as at a closed port.
 func (n *Node) CancelAttempt(attempt Attempt) {
 	if n.cancelRequest(); attempt.IsHedge {
@@ -142,8 +159,22 @@ func (n *Node) RecordAnswer() {
 	n.cluster.endSilence()
 }
 
-// RecordSample records the answer at now to a request from sentAt that an idle node serves at once.
-func (n *Node) RecordSample(sentAt, now time.Time) {
-	n.recordSample(sentAt, now)
-	n.cluster.recordSample(sentAt, now)
+// Sample describes a request that an idle node serves at once.
+type Sample struct {
+	SentAt    time.Time
+	IsDial    bool
+	RoundTrip time.Duration // Of the network without queues, or 0 if it is unknown.
+	Load      uint8         // The highest that the answer reports for a node, from 0 (idle) to 255.
+}
+
+// RecordSample records the answer to such a request. That of a dial is imprecise, and counts only in the absence of any other.
+func (n *Node) RecordSample(sample Sample, now time.Time) {
+	if !sample.IsDial {
+		n.recordSample(sample, now)
+	} else if _, isKnown := n.cluster.getQueueDelay(now, clusterSampleLifetime); isKnown {
+		n.RecordAnswer()
+		return
+	}
+	n.endSilence()
+	n.cluster.recordSample(sample, now)
 }

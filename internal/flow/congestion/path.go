@@ -3,20 +3,21 @@
 package congestion
 
 import (
+	"math"
 	"sync"
 	"time"
 )
 
 const (
-	// jitterAllowance is the excess latency that does not count as a queue.
-	jitterAllowance = 5 * time.Millisecond
-	// The lowest latency is forgotten at 1/baseDriftDivisor seconds per second, because the route may have become longer.
-	baseDriftDivisor = 1000
-	// maxBaseLatency applies to a client whose first answers have all waited in a queue. A distant client hedges later anyway.
-	maxBaseLatency = 25 * time.Millisecond
+	// An idle node answers within two round trips of the client's network plus serviceAllowance.
+	serviceAllowance = 2 * time.Millisecond
+	// A request that needs a handshake passes the queues three times.
+	dialRoundTripCount = 3
 	// One prompt answer does not show that a busy cluster has become idle, so each lowers the peak by 1/peakDecayDivisor only.
 	peakDecayDivisor = 4
 	maxPeakDelay     = 25 * time.Millisecond
+	// A phone sends too little to see a queue grow. A busy node can have one at any time, so its load counts towards the peak.
+	delayPerLoad = 750 * time.Microsecond
 	// silenceLifetime is how long after the last request its silence counts.
 	silenceLifetime = 3 * time.Second
 	// minProbeInterval spaces the requests that find out whether a delay has ended. The interval grows with the delay.
@@ -25,6 +26,10 @@ const (
 	// Dials are d*d/dialSpacingScale apart at a queueing delay of d: 2.5 ms at 50 ms, and 160 ms at 400 ms.
 	dialSpacingScale = time.Second
 	maxDialSpacing   = 250 * time.Millisecond
+	// The spacing falls gradually. All waiting dials would otherwise start at the first prompt answer, before any answer can show their queue.
+	dialSpacingHalfLife = 250 * time.Millisecond
+	// A spacing below minDialSpacing is not applied.
+	minDialSpacing = 100 * time.Microsecond
 	// dialBurst dials need no spacing, so a single client never waits for it.
 	dialBurst = 4
 )
@@ -32,7 +37,7 @@ const (
 // path is the state of the route to one node, or to the cluster as a whole.
 type path struct {
 	mutex           sync.Mutex
-	baseLatency     time.Duration
+	idleLatency     time.Duration
 	queueDelay      time.Duration // Of the newest request that was answered.
 	peakDelay       time.Duration // Of the last samples, up to maxPeakDelay.
 	sampleSentAt    time.Time
@@ -41,7 +46,9 @@ type path struct {
 	silentSince     time.Time
 	lastSentAt      time.Time
 	probedAt        time.Time
-	dialBacklogEnd  time.Time
+	dialedAt        time.Time
+	dialSpacing     time.Duration // At dialedAt.
+	dialLevel       float64       // Of the leaky bucket, at dialedAt.
 }
 
 func (p *path) recordRequest(now time.Time) {
@@ -66,16 +73,19 @@ func (p *path) endSilence() {
 }
 
 // recordSample ignores an answer that a later request's has overtaken: it has waited for something other than a FIFO queue.
-func (p *path) recordSample(sentAt, now time.Time) {
+func (p *path) recordSample(sample Sample, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.unansweredCount = 0; sentAt.Before(p.sampleSentAt) {
+	if p.unansweredCount = 0; sample.SentAt.Before(p.sampleSentAt) {
 		return
 	}
-	latency := now.Sub(sentAt)
-	p.baseLatency = min(latency, p.baseLatency+now.Sub(p.sampledAt)/baseDriftDivisor, maxBaseLatency)
-	p.queueDelay, p.sampleSentAt, p.sampledAt = max(latency-2*p.baseLatency-jitterAllowance, 0), sentAt, now
-	p.peakDelay = max(min(p.queueDelay, maxPeakDelay), p.peakDelay-p.peakDelay/peakDecayDivisor)
+	latency := now.Sub(sample.SentAt)
+	if sample.IsDial {
+		latency /= dialRoundTripCount
+	}
+	p.idleLatency = 2*sample.RoundTrip + serviceAllowance
+	p.queueDelay, p.sampleSentAt, p.sampledAt = max(latency-p.idleLatency, 0), sample.SentAt, now
+	p.peakDelay = max(min(max(p.queueDelay, time.Duration(sample.Load)*delayPerLoad), maxPeakDelay), p.peakDelay-p.peakDelay/peakDecayDivisor)
 }
 
 // getQueueDelay returns isKnown if the last sample is at most lifetime old.
@@ -105,7 +115,7 @@ func (p *path) measureSilence(now time.Time, minCount int) time.Duration {
 	if p.unansweredCount < minCount || now.Sub(p.lastSentAt) > silenceLifetime {
 		return 0
 	}
-	return max(now.Sub(p.silentSince)-2*p.baseLatency-jitterAllowance, 0)
+	return max(now.Sub(p.silentSince)-max(p.idleLatency, serviceAllowance), 0)
 }
 
 func (p *path) isProbeDue(now time.Time, delay time.Duration) bool {
@@ -120,25 +130,34 @@ func (p *path) recordProbe(now time.Time) {
 	p.probedAt = now
 }
 
+// squareDelay returns delay*delay/scale.
 func squareDelay(delay, scale time.Duration) time.Duration {
 	return time.Duration(float64(delay) * float64(delay) / float64(scale))
 }
 
-func computeDialSpacing(delay time.Duration) time.Duration {
-	return min(squareDelay(delay, dialSpacingScale), maxDialSpacing)
+// computeDialSpacing requires the mutex.
+func (p *path) computeDialSpacing(now time.Time, delay time.Duration) time.Duration {
+	previous := time.Duration(float64(p.dialSpacing) * math.Exp2(-float64(now.Sub(p.dialedAt))/float64(dialSpacingHalfLife)))
+	return max(min(squareDelay(delay, dialSpacingScale), maxDialSpacing), previous)
 }
 
 func (p *path) isDialDue(now time.Time, delay time.Duration) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return delay == 0 || p.dialBacklogEnd.Sub(now) <= (dialBurst-1)*computeDialSpacing(delay)
+	return p.drainDials(now, p.computeDialSpacing(now, delay)) <= dialBurst-1
 }
 
 func (p *path) recordDial(now time.Time, delay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if delay == 0 || p.dialBacklogEnd.Before(now) {
-		p.dialBacklogEnd = now
+	p.dialSpacing = p.computeDialSpacing(now, delay)
+	p.dialLevel, p.dialedAt = p.drainDials(now, p.dialSpacing)+1, now
+}
+
+// drainDials returns the level of a leaky bucket that loses one dial per spacing. It requires the mutex.
+func (p *path) drainDials(now time.Time, spacing time.Duration) float64 {
+	if spacing < minDialSpacing {
+		return 0
 	}
-	p.dialBacklogEnd = p.dialBacklogEnd.Add(computeDialSpacing(delay))
+	return max(p.dialLevel-float64(now.Sub(p.dialedAt))/float64(spacing), 0)
 }
