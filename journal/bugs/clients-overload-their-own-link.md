@@ -1,6 +1,6 @@
 # Clients overload their own saturated machine or link
 
-Open. Found in a run of the main job on 450 servers.
+Fixed by [congestion control in the client](../designs/client-congestion-control.md), which has the results, the costs and a limit for phones that share no process. Found in a run of the main job on 450 servers, which has not been repeated. The rest of this file describes the client before that.
 
 **How it showed.** All 47,725 failed operations came from one of 50 load generators, with 800 clients and 2,650 operations a second on four cores.
 Its host took 60 to 70% of its CPU time for about 27 s. Within 4 s its packets rose from 8,600 to 46,000 a second, and its bytes from 18 to 67 MB/s.
@@ -44,6 +44,6 @@ If only first attempts use capacity, no read fails at 1.25 and 500 ms.
 | The rule for all clients, with (a) | 73% | 0.1% | 0 | A phone with an empty budget needs 1.9 s to leave a silent node, not 5 ms. In a silent zone, 289 of 300 such reads fail, against none. |
 | The same, and each check of a due hedge is charged | 0 | 0 | 0 | The tests of phones that leave a silent or partitioned zone fail. |
 
-A phone has too few requests to distinguish its own queue from a silent zone. The clients of one process could share that evidence; this is untried.
+A phone has too few requests to distinguish its own queue from a silent zone. The clients of one process could share that evidence, and now do.
 
-**Test.** `TestReadsSucceedAfterAStallOfTheClientsSharedLink` in `internal/access/dispatch`, an expected failure.
+**Test.** `TestReadsSucceedAfterAStallOfTheClientsSharedLink` in `internal/access/dispatch`.
