@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/reelhouse/reelstore/internal/base/clock"
-	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -19,15 +20,18 @@ const (
 	maxRetryDelay = time.Second
 	// recentChangeCount is the size of each generation of follower.recent.
 	recentChangeCount = 2048
+	// maxRecentIdleTime is the time without a change after which a follower frees follower.recent.
+	maxRecentIdleTime = time.Minute
 )
 
 // follower runs the rounds of one interval. It is at most one round ahead of the deliveries.
 type follower struct {
 	*watcher
 	request wire.WatchRequest
-	// recent holds the versions of the latest changes, in two generations. A round repeats a change that was only accepted
+	// recent holds the hashes of the latest changes, in two generations. A round repeats a change that was only accepted
 	// when it was reported, or that no position has passed.
-	recent [2]map[string]object.Version
+	recent       [2]map[xxh3.Uint128]struct{}
+	lastChangeAt time.Time // When a round last had a change, repeated or not.
 	// waits holds a context for each wait in flight. Its cause is context.Canceled if the source has answered.
 	waits     sync.Map
 	pollCount int // Of the consecutive rounds without progress that no wait has caused.
@@ -99,18 +103,26 @@ func (f *follower) followInterval(ctx context.Context) {
 }
 
 func (f *follower) removeRepeatedChanges(changes []wire.Change) []wire.Change {
+	if len(changes) > 0 {
+		f.lastChangeAt = time.Now()
+	} else if time.Since(f.lastChangeAt) > maxRecentIdleTime {
+		clear(f.recent[:])
+	}
 	return slices.DeleteFunc(changes, func(change wire.Change) bool {
 		if change.Kind == wire.ChangeReset {
 			clear(f.recent[:])
 			return false
 		}
-		if f.recent[0][change.Key] == change.Version || f.recent[1][change.Key] == change.Version {
-			return true
+		hash := xxh3.HashString128(change.Version.String() + " " + change.Key)
+		for _, generation := range f.recent {
+			if _, isRepeated := generation[hash]; isRepeated {
+				return true
+			}
 		}
 		if f.recent[0] == nil || len(f.recent[0]) == recentChangeCount {
-			f.recent = [2]map[string]object.Version{{}, f.recent[0]}
+			f.recent = [2]map[xxh3.Uint128]struct{}{{}, f.recent[0]}
 		}
-		f.recent[0][change.Key] = change.Version
+		f.recent[0][hash] = struct{}{}
 		return false
 	})
 }
