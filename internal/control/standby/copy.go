@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/access/watch"
@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// keyConcurrency bounds the keys that one worker copies at a time. Each takes a round trip to the origin.
-	keyConcurrency = 1024
 	// chunkConcurrency bounds the chunks of one object that are in transit.
 	chunkConcurrency = 32
 	// maxPendingBatchCount bounds the batches that may finish before one with a large object.
@@ -52,7 +50,7 @@ func (w *worker) catchUp(ctx context.Context) error { return w.copyChanges(ctx, 
 // copyFeed watches the origin from the worker's cursor, until watchCtx ends or, if endsWhenCaughtUp is set, the watch has
 // caught up. It then finishes the copies that it has started, unless ctx ends. watchCtx must end if ctx does.
 func (w *worker) copyFeed(ctx, watchCtx context.Context, kind feedKind, endsWhenCaughtUp bool) error {
-	batches, keySlots := make(chan *pendingBatch, maxPendingBatchCount), semaphore.NewWeighted(keyConcurrency)
+	batches := make(chan *pendingBatch, maxPendingBatchCount)
 	var recorder sync.WaitGroup
 	recorder.Go(func() {
 		for batch := range batches {
@@ -82,11 +80,12 @@ func (w *worker) copyFeed(ctx, watchCtx context.Context, kind feedKind, endsWhen
 		batch := &pendingBatch{cursor: delivered.Cursor, caughtUpAt: delivered.CaughtUpAt}
 		defer func() { batches <- batch }()
 		for _, change := range delivered.Changes {
-			if err := keySlots.Acquire(ctx, 1); err != nil {
+			releaseSlot, err := w.acquireKeySlot(ctx)
+			if err != nil {
 				return err
 			}
 			batch.copies.Go(func() {
-				defer keySlots.Release(1)
+				defer releaseSlot()
 				w.copyKey(ctx, change.ListItem)
 			})
 		}
@@ -100,6 +99,10 @@ func (w *worker) copyFeed(ctx, watchCtx context.Context, kind feedKind, endsWhen
 		return ctx.Err()
 	}
 	return wrapError(err, "watch the origin")
+}
+
+func (w *worker) acquireKeySlot(ctx context.Context) (release func(), err error) {
+	return w.service.budgets.keySlots.Acquire(ctx, w.origin.owner, 1)
 }
 
 func (w *worker) recordBatch(kind feedKind, batch *pendingBatch) {
@@ -141,41 +144,47 @@ func (w *worker) copyKey(ctx context.Context, changed wire.ListItem) {
 	})
 }
 
-// tryCopyOnce is tryCopyKey, but shares a running attempt at the same change: the watch and a head may both need an archive row.
+// tryCopyOnce is tryCopyKey, but runs one attempt at a key at a time. An attempt copies the origin's current entry, and so serves all
+// changes that have waited for it. The watch and a head may also both need an archive row.
 func (w *worker) tryCopyOnce(ctx context.Context, changed *wire.ListItem) error {
-	_, err, _ := w.attempts.Do(changed.Version.String()+" "+changed.Key, func() (any, error) { return nil, w.tryCopyKey(ctx, changed) })
-	return err
-}
-
-// tryCopyKey copies the origin's current entry of the key of changed. For the tombstone of an archive row it returns errRowRemoved.
-func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
-	local, bucket := w.service.options.Dispatcher, w.getRoot().Name
-	if changed.Size >= minCheckedSize {
-		if held, err := w.readStandbyEntry(ctx, changed.Key); err != nil || !held.Version.IsBelow(changed.Version) {
+	for {
+		copied, err, _ := w.attempts.Do(changed.Key, func() (any, error) { return w.tryCopyKey(ctx, changed) })
+		if err != nil || !copied.(object.Version).IsBelow(changed.Version) {
 			return err
 		}
 	}
-	inlineSize, budget := changed.Size, w.service.bufferedHeadBytes
+}
+
+// tryCopyKey copies the origin's current entry of the key of changed. The changes of that key up to the returned version need
+// no further copy. For the tombstone of an archive row it returns errRowRemoved.
+func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) (object.Version, error) {
+	local, bucket := w.service.options.Dispatcher, w.getRoot().Name
+	if changed.Size >= minCheckedSize {
+		if held, err := w.readStandbyEntry(ctx, changed.Key); err != nil || !held.Version.IsBelow(changed.Version) {
+			return held.Version, err
+		}
+	}
+	inlineSize, budget := changed.Size, w.service.budgets.headBytes
 	if object.IsArchiveKey(changed.Key) {
-		budget = w.service.bufferedBytes
+		budget = w.service.budgets.bufferedBytes
 	}
 	if inlineSize > object.MaxInlineSize {
 		inlineSize = 0
 	}
-	if err := budget.Acquire(ctx, inlineSize); err != nil {
-		return err
+	releaseBytes, err := budget.Acquire(ctx, w.origin.owner, inlineSize)
+	if err != nil {
+		return object.Version{}, err
 	}
-	releaseBytes := sync.OnceFunc(func() { budget.Release(inlineSize) })
 	defer releaseBytes()
 	found, err := w.origin.dispatcher.Export(ctx, w.origin.name, wire.ExportRequest{BucketID: w.origin.bucketID, Key: changed.Key})
 	if err != nil {
-		return wrapError(err, "read from the origin")
+		return object.Version{}, wrapError(err, "read from the origin")
 	}
 	entry := &found.Entry
 	if entry.Version.IsZero() { // A forced recovery has lost the key, which the watch reports next.
-		return nil
+		return changed.Version, nil
 	} else if entry.Version == object.MaxVersion {
-		return errRowRemoved
+		return object.Version{}, errRowRemoved
 	}
 	if !entry.IsInline() {
 		releaseBytes() // The chunks may wait for the same bytes.
@@ -183,7 +192,7 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 			defer local.StartRenewals(ctx, bucket, getObjectKey(entry.Key), extent.Blob)(nil) // Another worker may need the chunks, so none is released.
 		}
 		if err := w.copyChunks(ctx, bucket, entry); err != nil {
-			return err
+			return object.Version{}, err
 		}
 	}
 	store := w.importEntry
@@ -191,10 +200,13 @@ func (w *worker) tryCopyKey(ctx context.Context, changed *wire.ListItem) error {
 		store = w.importHead
 	}
 	if err := store(ctx, bucket, entry, found.Body); err != nil {
-		return err
+		return object.Version{}, err
 	}
 	w.countCopy(1, len(found.Body))
-	return nil
+	if entry.Version.IsBelow(changed.Version) { // A forced recovery has lost the change.
+		return changed.Version, nil
+	}
+	return entry.Version, nil
 }
 
 func (w *worker) importEntry(ctx context.Context, bucket string, entry *object.Entry, inline []byte) error {
@@ -213,24 +225,27 @@ func (w *worker) copyChunks(ctx context.Context, bucket string, entry *object.En
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(chunkConcurrency)
 	for chunk, size := range entry.IterateChunks() {
+		releaseSlot, err := w.service.budgets.chunkSlots.Acquire(ctx, w.origin.owner, 1)
+		if err != nil {
+			return cmp.Or(copies.Wait(), err)
+		}
 		copies.Go(func() error {
+			defer releaseSlot()
 			return w.retryStep(ctx, wire.CodeMissingChunk, func() error {
 				err := w.origin.window.runTransfer(ctx, func() error { return w.tryCopyChunk(ctx, bucket, getObjectKey(entry.Key), chunk, size) })
 				return wrapError(err, fmt.Sprintf("chunk %s of key %q", chunk, getObjectKey(entry.Key)))
 			})
 		})
-		if ctx.Err() != nil {
-			break
-		}
 	}
 	return copies.Wait()
 }
 
 func (w *worker) tryCopyChunk(ctx context.Context, bucket, key string, chunk object.ChunkID, size int64) error {
-	if err := w.service.bufferedBytes.Acquire(ctx, size); err != nil {
+	releaseBytes, err := w.service.budgets.bufferedBytes.Acquire(ctx, w.origin.owner, size)
+	if err != nil {
 		return err
 	}
-	defer w.service.bufferedBytes.Release(size)
+	defer releaseBytes()
 	data, err := w.origin.dispatcher.GetWholeChunk(ctx, w.origin.name, key, chunk, size)
 	if err != nil {
 		return wrapError(err, "read from the origin")
@@ -243,10 +258,11 @@ func (w *worker) tryCopyChunk(ctx context.Context, bucket, key string, chunk obj
 
 // writeToStandby runs write within maxWrittenBytes.
 func (w *worker) writeToStandby(ctx context.Context, byteCount int, write func() error) error {
-	if err := w.service.writtenBytes.Acquire(ctx, int64(byteCount)); err != nil {
+	releaseBytes, err := w.service.budgets.writtenBytes.Acquire(ctx, w.origin.owner, int64(max(byteCount, minWriteWeight)))
+	if err != nil {
 		return err
 	}
-	defer w.service.writtenBytes.Release(int64(byteCount))
+	defer releaseBytes()
 	return wrapError(write(), "write to the standby")
 }
 

@@ -3,10 +3,13 @@ package standby
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -24,6 +27,7 @@ type originClient struct {
 	dispatcher     *dispatch.Dispatcher
 	admin          *adminapi.Client
 	window         *chunkWindow
+	owner          assignment.Owner // Of what the copies from this origin take of the node's budgets.
 	closeTransport func()
 }
 
@@ -39,6 +43,7 @@ func (s *Service) connectToOrigin(known *record) (*originClient, error) {
 	// The long timeout makes the origin's nodes queue these requests apart from those of its interactive clients.
 	origin := &originClient{name: known.OriginName, bucketID: known.OriginID, standbyID: known.BucketID, closeTransport: closeTransport, window: newChunkWindow(),
 		detachCount: known.OriginDetachCount,
+		owner:       assignment.Owner{Remote: strings.Join(slices.Sorted(slices.Values(addresses)), ","), JobID: known.JobID},
 		dispatcher:  dispatch.New(dispatch.Options{Transport: transport, Seeds: addresses, Clock: s.options.Clock, Timeout: wire.LongTimeout}),
 		admin:       adminapi.NewClient(transport, addresses)}
 	origin.admin.ListKnownAddresses, origin.admin.Timeout = origin.dispatcher.ListKnownAddresses, originCommandTimeout

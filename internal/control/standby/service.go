@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/clusterfile"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
@@ -21,14 +19,6 @@ import (
 	"github.com/reelhouse/reelstore/internal/quorum/peer"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
-)
-
-const (
-	// maxBufferedBytes bounds the chunks and archive rows that all workers of a node have in transit. It allows 800 MB/s over a round trip
-	// of 80 ms. The bodies of heads have a second budget of this size, because they wait for rows.
-	maxBufferedBytes = 64 << 20
-	// maxWrittenBytes bounds those of them that are being written to a standby. More would only fill the queues of its sources.
-	maxWrittenBytes = 8 << 20
 )
 
 // Connector returns a transport that authenticates as file says, and the function that closes it.
@@ -68,19 +58,17 @@ type record struct {
 
 // Service serves the commands on standbys, and runs the workers for which its node is responsible.
 type Service struct {
-	options                                        Options
-	records                                        directory.Table[record]
-	scheduler                                      *assignment.Scheduler[*worker]
-	bufferedBytes, bufferedHeadBytes, writtenBytes *semaphore.Weighted
+	options   Options
+	records   directory.Table[record]
+	scheduler *assignment.Scheduler[*worker]
+	budgets   budgets
 
 	changeCount, byteCount, failureCount atomic.Uint64
 }
 
 // NewService returns a Service, which copies nothing until Run is called.
 func NewService(options Options) *Service {
-	s := &Service{options: options, records: directory.NewTable[record](options.Directory, "standby"),
-		bufferedBytes: semaphore.NewWeighted(maxBufferedBytes), bufferedHeadBytes: semaphore.NewWeighted(maxBufferedBytes),
-		writtenBytes: semaphore.NewWeighted(maxWrittenBytes)}
+	s := &Service{options: options, records: directory.NewTable[record](options.Directory, "standby"), budgets: newBudgets()}
 	s.scheduler = assignment.NewScheduler(assignment.Options[*worker]{Directory: options.Directory, Caller: options.Caller,
 		Method: wire.MethodListStandbyWorkers, ListJobs: s.listJobs, RemoveJobs: s.removeRecord})
 	return s

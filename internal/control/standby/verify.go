@@ -86,7 +86,6 @@ func (w *worker) resolveDifferences(ctx context.Context, keys []string) error {
 		return err
 	}
 	var copies errgroup.Group
-	copies.SetLimit(keyConcurrency)
 	for index, key := range keys {
 		if later[index].Version.IsBelow(held[index].Version) || later[index].Version == held[index].Version && later[index].ComputeDigest(nil) != held[index].ComputeDigest(nil) {
 			err = wire.NewError(wire.CodeConflict, "key %q has version %s and ETag %s in the standby, but version %s and ETag %s in the origin",
@@ -96,7 +95,12 @@ func (w *worker) resolveDifferences(ctx context.Context, keys []string) error {
 		if held[index].Version.IsBelow(earlier[index].Version) {
 			w.service.options.Logger.Warn("the verification of a standby has found a change that its watch had not delivered", "bucket", w.getRoot().Name, "key", key)
 			w.tracker.UpdateState(func(current *progress) { current.Promotion.GapCount++ })
+			releaseSlot, err := w.acquireKeySlot(ctx)
+			if err != nil {
+				return cmp.Or(copies.Wait(), err)
+			}
 			copies.Go(func() error {
+				defer releaseSlot()
 				w.copyKey(ctx, wire.NewChange(later[index]).ListItem)
 				return ctx.Err()
 			})
@@ -111,9 +115,13 @@ func (w *worker) resolveDifferences(ctx context.Context, keys []string) error {
 func (w *worker) readEntries(ctx context.Context, keys []string, read func(context.Context, string) (*object.Entry, error)) ([]*object.Entry, error) {
 	entries := make([]*object.Entry, len(keys))
 	var reads errgroup.Group
-	reads.SetLimit(keyConcurrency)
 	for index, key := range keys {
+		releaseSlot, err := w.acquireKeySlot(ctx)
+		if err != nil {
+			return nil, cmp.Or(reads.Wait(), err)
+		}
 		reads.Go(func() error {
+			defer releaseSlot()
 			return w.retryStep(ctx, wire.CodeOK, func() (err error) {
 				entries[index], err = read(ctx, key)
 				return wrapError(err, fmt.Sprintf("verify key %q", key))

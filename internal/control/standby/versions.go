@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/reelhouse/reelstore/internal/access/dispatch"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/archive"
@@ -17,11 +16,8 @@ import (
 
 // The archive rows of an origin with versioning (A2) are changes of their own. This file holds what else a standby needs for it.
 
-const (
-	// rowConcurrency bounds the rows that the copy of one head has in flight.
-	rowConcurrency = 64
-	maxRowLimit    = 1000
-)
+// rowConcurrency bounds the rows that the copy of one head has in flight.
+const rowConcurrency = 64
 
 var errRowRemoved = errors.New("the origin has removed the archive row")
 
@@ -55,10 +51,16 @@ func isVersionedHead(entry *object.Entry) bool {
 // tombstone of a version that is still current in the standby would destroy it at the first put after a forced promotion.
 func (w *worker) importHead(ctx context.Context, bucket string, head *object.Entry, inline []byte) error {
 	var removedKeys []string
-	err := w.retryStep(ctx, wire.CodeSuperseded, func() (err error) { // An outage in this step does not restart a large object either.
+	storeRows := func() (err error) {
 		removedKeys, err = w.storePrecedingRows(ctx, bucket, head)
 		return wrapError(err, fmt.Sprintf("copy the versions of key %q", head.Key))
-	})
+	}
+	var err error
+	if head.IsInline() { // The caller retries, after it has released the bytes of inline.
+		err = storeRows()
+	} else { // An outage in this step does not restart a large object either.
+		err = w.retryStep(ctx, wire.CodeSuperseded, storeRows)
+	}
 	if err == nil {
 		err = w.importEntry(ctx, bucket, head, inline)
 	}
@@ -69,12 +71,22 @@ func (w *worker) importHead(ctx context.Context, bucket string, head *object.Ent
 	if latest, err := w.readOriginEntry(ctx, head.Key); err != nil || latest.Version != head.Version {
 		return wrapError(err, "read from the origin")
 	}
+	releaseSlots, err := w.acquireRowSlots(ctx, len(removedKeys))
+	if err != nil {
+		return err
+	}
+	defer releaseSlots()
 	var removals errgroup.Group
 	removals.SetLimit(rowConcurrency)
 	for _, key := range removedKeys {
 		removals.Go(func() error { return w.removeRow(ctx, key) })
 	}
 	return removals.Wait()
+}
+
+// acquireRowSlots takes the slots with which the copy of one head handles rowCount rows.
+func (w *worker) acquireRowSlots(ctx context.Context, rowCount int) (release func(), err error) {
+	return w.service.budgets.rowSlots.Acquire(ctx, w.origin.owner, int64(min(rowCount, rowConcurrency)))
 }
 
 // storePrecedingRows returns once the standby has the archive rows of every write that precedes head (A2). The watch may deliver them
@@ -90,6 +102,15 @@ func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *ob
 		}
 	}
 	rows, next := archive.Archive{Quorum: standbyRows{worker: w, bucket: bucket}}, head.GetVersionState()
+	var heldBytes int64
+	if next.HasOlder {
+		heldBytes = object.MaxInlineSize
+	}
+	releaseBytes, err := w.service.budgets.bufferedBytes.Acquire(ctx, w.origin.owner, heldBytes)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseBytes()
 	held, err := rows.ReadItem(ctx, nil, head.Key, !next.HasOlder)
 	if err != nil || !held.Entry.Version.IsBelow(head.Version) {
 		return nil, err
@@ -99,6 +120,7 @@ func (w *worker) storePrecedingRows(ctx context.Context, bucket string, head *ob
 	if previous := held.Entry.GetVersionState(); err == nil && next.HasOlder && previous.HasVersion() && next.IsNoncurrent(&previous) {
 		err = w.importEntry(ctx, bucket, object.CreateArchiveRow(held.Entry), held.Body)
 	}
+	releaseBytes() // The skipped rows may wait for the same bytes.
 	if err != nil || head.Version == held.Entry.Version.GetSuccessor() {
 		return nil, err
 	}
@@ -141,72 +163,6 @@ func (w *worker) removeRow(ctx context.Context, rowKey string) error {
 		w.countCopy(1, 0)
 	}
 	return err
-}
-
-// copySkippedRows copies the rows that the origin's heads between heldVersion and head have added or changed. It returns
-// the keys of the standby's rows that they have removed.
-func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *object.Entry, heldVersion object.Version) (removedKeys []string, err error) {
-	listOrigin := func(after object.Version) (map[string]wire.ListItem, error) {
-		rows, err := listRows(ctx, w.origin.dispatcher, w.origin.name, w.origin.bucketID, head, after)
-		return rows, wrapError(err, "list the origin's versions")
-	}
-	after := heldVersion
-	originRows, err := listOrigin(after)
-	// Unless each skipped head has only added a version, one may have changed an older row.
-	if added := after; err == nil && !after.IsZero() {
-		if added.CASCount += uint64(len(originRows)); added.GetSuccessor() != head.Version {
-			after = object.Version{}
-			originRows, err = listOrigin(after)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	heldRows, err := listRows(ctx, w.service.options.Dispatcher, bucket, w.record.BucketID, head, after)
-	if err != nil {
-		return nil, wrapError(err, "list the standby's versions")
-	}
-	for key, row := range heldRows { // A token may have archived the current version since the origin's listing.
-		if _, isLive := originRows[key]; !isLive && row.VersionState.ID != head.GetVersionState().ID {
-			removedKeys = append(removedKeys, key)
-		}
-	}
-	var copies errgroup.Group
-	copies.SetLimit(rowConcurrency)
-	for key, row := range originRows {
-		if heldRows[key].Version.IsBelow(row.Version) {
-			copies.Go(func() error {
-				if err := w.tryCopyOnce(ctx, &row); !errors.Is(err, errRowRemoved) {
-					return err
-				}
-				return nil // The watch reports that removal.
-			})
-		}
-	}
-	return removedKeys, copies.Wait()
-}
-
-// listRows returns, by their keys, the live archive rows of head's key whose IDs lie between after and the version of head.
-func listRows(ctx context.Context, dispatcher *dispatch.Dispatcher, bucket string, bucketID routing.PartitionID, head *object.Entry,
-	after object.Version,
-) (map[string]wire.ListItem, error) {
-	rows := map[string]wire.ListItem{}
-	request := wire.ListRowsRequest{BucketID: bucketID, Key: head.Key, Before: head.Version, Limit: int(min(head.Version.CASCount-after.CASCount-1, maxRowLimit-1)) + 1}
-	for {
-		page, err := dispatcher.ListRows(ctx, bucket, request)
-		if err != nil {
-			return nil, err
-		}
-		for _, row := range page.Items {
-			if request.Before = row.VersionState.ID; !after.IsBelow(request.Before) {
-				return rows, nil
-			}
-			rows[row.Key] = row
-		}
-		if request.Limit = maxRowLimit; !page.IsTruncated {
-			return rows, nil
-		}
-	}
 }
 
 // standbyRows implements the part of archive.Quorum that a pending change needs. The dispatcher chooses the config.
