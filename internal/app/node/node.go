@@ -18,6 +18,7 @@ import (
 	"github.com/reelhouse/reelstore/internal/base/cpuusage"
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/control/admin"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/control/directory"
 	"github.com/reelhouse/reelstore/internal/control/expiry"
 	"github.com/reelhouse/reelstore/internal/control/keysample"
@@ -59,6 +60,9 @@ type Timing struct {
 	DeadTimeout  time.Duration // How long a node may be unreachable before its sources are replaced.
 }
 
+// DefaultOutboundRequestLimit lets a lone import run at its full speed.
+const DefaultOutboundRequestLimit = 128
+
 // Options configure Start.
 type Options struct {
 	ID                        routing.NodeID
@@ -82,6 +86,8 @@ type Options struct {
 	VersionBound       *version.LowerBound // That of Transport and of the node's server, or nil.
 	ConnectToCluster   standby.Connector   // Reaches the origins of standbys.
 	ConnectToS3        s3import.Connector  // Reaches the sources of imports.
+	// OutboundRequestLimit bounds the requests in flight of imports and webhooks together. Default: DefaultOutboundRequestLimit.
+	OutboundRequestLimit int
 	// SampleCPU returns the CPU usage of a simulated machine since its last call. It may be nil.
 	SampleCPU func() cpuusage.Sample
 	// GetUptime is the monotonic clock of a simulated machine. It may be nil.
@@ -229,8 +235,10 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys.Register(mux)
 	quorums.RegisterClock(mux)
 	n.Expiry = &expiry.Sweeper{NodeID: options.ID, Replicas: n.Replicas, Coordinator: quorums, Logger: options.Logger, Day: lifecycle.GetDay()}
+	connections := assignment.NewBudget(assignment.Limits{Capacity: int64(cmp.Or(options.OutboundRequestLimit, DefaultOutboundRequestLimit))})
 	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
-		Dispatcher: dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
+		Connections: connections,
+		Dispatcher:  dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})
 	imports.Register(mux)
 	quorums.FetchUnwrittenKey, quorums.FetchUnwrittenPrefix = imports.FetchUnwrittenKey, imports.FetchUnwrittenPrefix
 	n.Admin = admin.NewService(admin.Options{Standbys: n.Standbys, Imports: imports, Self: n.getDestination(), Addresses: n.addresses, AuditLog: options.AuditLog,
@@ -247,7 +255,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	clients.Register(mux)
 	n.Admin.SetDemandSource(n.measureDemand)
 	n.Admin.Register(mux)
-	n.Webhooks = webhook.NewService(webhook.Options{Directory: n.Directory, Dispatcher: n.Dispatcher, Caller: caller, Logger: options.Logger})
+	n.Webhooks = webhook.NewService(webhook.Options{Directory: n.Directory, Dispatcher: n.Dispatcher, Caller: caller, Connections: connections, Logger: options.Logger})
 	n.Webhooks.Register(mux)
 	keysample.Server{Meter: n.meter, Replicas: n.Replicas, Store: n.Store}.Register(mux)
 	n.ClientClocks = &clockskew.SharedClients{Caller: caller, GetClusterVersion: n.Directory.GetClusterVersion}

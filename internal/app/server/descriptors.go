@@ -5,6 +5,7 @@ import (
 	"math"
 	"syscall"
 
+	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/storage"
 )
 
@@ -15,13 +16,20 @@ const (
 	maxAdminConnections    = 64
 	// descriptorsPerS3Connection includes the file in which an upload may collect a chunk.
 	descriptorsPerS3Connection = 2
+	// descriptorsPerOutboundRequest includes the idle connections, of which imports and webhooks each keep one for two requests.
+	descriptorsPerOutboundRequest = 2
+	// Imports and webhooks together have up to maxOutboundRequests in flight, or node.DefaultOutboundRequestLimit if the process has
+	// fewer than largeDescriptorLimit descriptors.
+	maxOutboundRequests  = 512
+	largeDescriptorLimit = 32768
 )
 
-// descriptorBudget divides the process's file descriptors, so that clients cannot take those that the store and the
-// peers need. The native and the S3 port share the rest, and each keeps a part that the other cannot take.
+// descriptorBudget divides the process's file descriptors, so that clients cannot take those that the store, the peers,
+// imports and webhooks need. The native and the S3 port share the rest, and each keeps a part that the other cannot take.
 type descriptorBudget struct {
-	storeFileCount int
-	sharedCount    int
+	storeFileCount       int
+	outboundRequestCount int
+	sharedCount          int
 	// These are set before any port serves. countS3Connections is nil if S3 is off.
 	countNativeConnections, countS3Connections func() int
 }
@@ -39,8 +47,12 @@ func newDescriptorBudget(limit int) (*descriptorBudget, error) {
 		return nil, fmt.Errorf("the file descriptor limit (ulimit -n) is %d, expected at least %d", limit, minDescriptorLimit)
 	}
 	storeFileCount := min(max(limit/16, storage.MinOpenFiles), storage.DefaultOpenFiles)
-	return &descriptorBudget{storeFileCount: storeFileCount,
-		sharedCount: limit - storeFileCount - max(limit/16, minReservedDescriptors) - maxAdminConnections}, nil
+	outboundRequestCount := maxOutboundRequests
+	if limit < largeDescriptorLimit {
+		outboundRequestCount = min(limit/16/descriptorsPerOutboundRequest, node.DefaultOutboundRequestLimit)
+	}
+	return &descriptorBudget{storeFileCount: storeFileCount, outboundRequestCount: outboundRequestCount,
+		sharedCount: limit - storeFileCount - max(limit/16, minReservedDescriptors) - maxAdminConnections - descriptorsPerOutboundRequest*outboundRequestCount}, nil
 }
 
 // getNativeLimit returns how many connections the native port may have now, those of peers included.

@@ -18,8 +18,9 @@ func TestPortsShareDescriptorsWithoutExceedingThem(t *testing.T) {
 			}
 			nativeCount = budget.getNativeLimit()
 			s3Count = budget.getS3Limit()
-			require.Positive(t, min(nativeCount, s3Count))
-			require.LessOrEqual(t, nativeCount+descriptorsPerS3Connection*s3Count+maxAdminConnections+budget.storeFileCount+minReservedDescriptors, limit)
+			require.Positive(t, min(nativeCount, s3Count, budget.outboundRequestCount/2))
+			require.LessOrEqual(t, nativeCount+descriptorsPerS3Connection*s3Count+maxAdminConnections+budget.storeFileCount+minReservedDescriptors+
+				descriptorsPerOutboundRequest*budget.outboundRequestCount, limit)
 			require.False(t, limit >= 20_000 && !isS3First && nativeCount < 16_000, "%d native connections of %d descriptors", nativeCount, limit)
 		}
 	}

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/requester"
 	"github.com/reelhouse/reelstore/internal/model/routing"
@@ -24,8 +24,6 @@ import (
 const (
 	// maxObjectCount bounds the objects that one worker copies at a time.
 	maxObjectCount = 64
-	// maxBufferedBytes bounds the bodies in transit of a node's workers, and separately of its fetches for clients.
-	maxBufferedBytes = 32 << 20
 	// maxObjectBufferBytes is what the upload of one object holds.
 	maxObjectBufferBytes = 7 * object.ChunkSize
 	// sourceTimeout bounds the time for which a request to the source receives nothing.
@@ -44,11 +42,12 @@ const (
 
 // copier copies the objects of one source to one bucket.
 type copier struct {
-	service       *Service
-	bucketID      routing.PartitionID
-	importID      uint64
-	source        Source
-	bufferedBytes *semaphore.Weighted
+	service      *Service
+	bucketID     routing.PartitionID
+	importID     uint64
+	source       Source
+	owner        assignment.Owner
+	chunkedBytes *assignment.Budget
 }
 
 // bindBucket returns the bucket's name, and a context whose requests reach no later bucket with that name.
@@ -88,11 +87,15 @@ func (c *copier) copyObject(ctx context.Context, listed SourceObject) (copyOutco
 	if err != nil {
 		return outcomeSkipped, err
 	}
-	bufferBytes := min(described.Size, maxObjectBufferBytes)
-	if err := c.bufferedBytes.Acquire(ctx, bufferBytes); err != nil {
+	budget := c.chunkedBytes
+	if described.Size <= object.MaxInlineSize {
+		budget = c.service.budgets.inlineBytes
+	}
+	releaseBytes, err := budget.Acquire(ctx, c.owner, min(described.Size, maxObjectBufferBytes))
+	if err != nil {
 		return outcomeSkipped, err
 	}
-	defer c.bufferedBytes.Release(bufferBytes)
+	defer releaseBytes()
 	ctx, stopRenewals := context.WithCancel(ctx)
 	defer stopRenewals()
 	entry, inline, err := c.uploadBody(ctx, bucket, described, partSizes)

@@ -10,15 +10,14 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/rpc"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
-	// maxFetchCount bounds the keys that a node fetches at a time, and maxWaiterCount the requests that wait for them. Each of
-	// those holds a slot of the node's admission control.
-	maxFetchCount  = 128
+	// maxWaiterCount bounds the requests that wait for a node's fetches. Each holds a slot of the node's admission control.
 	maxWaiterCount = 256
 	// maxFetchWait bounds the wait of a request without a deadline.
 	maxFetchWait = time.Minute
@@ -110,16 +109,17 @@ func (s *Service) loadImport(ctx context.Context, request *fetchRequest) *record
 // runFetch calls fetch for request, whose Key is of the given kind: "key" or "prefix". It returns errors for clients, so these name
 // neither the source nor its address.
 func (s *Service) runFetch(request *fetchRequest, kind string, fetch func(context.Context, *copier) error) error {
-	defer s.fetchCount.Add(-1)
-	if s.fetchCount.Add(1) > maxFetchCount {
+	releaseSlot, isAcquired := s.budgets.fetchSlots.TryAcquire(assignment.Owner{Remote: request.BucketID.String()}, 1) // The source is not known yet.
+	if !isAcquired {
 		return errTooManyFetches
 	}
+	defer releaseSlot()
 	ctx := s.options.Context
 	known := s.loadImport(ctx, request)
 	if known == nil {
 		return wire.NewError(wire.CodeUnavailable, "the import of the bucket is starting or ending, or its record cannot be read")
 	}
-	c, err := s.newCopier(known, s.fetchBytes)
+	c, err := s.newCopier(known, known.getFetchOwner(), s.budgets.fetchChunkedBytes)
 	if err == nil {
 		err = fetch(ctx, c)
 	}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -34,7 +33,9 @@ type Options struct {
 	Dispatcher *dispatch.Dispatcher
 	Caller     *peer.Caller
 	Connect    Connector
-	Logger     *slog.Logger
+	// Connections bounds the node's requests to servers outside the cluster.
+	Connections *assignment.Budget
+	Logger      *slog.Logger
 }
 
 // record is the directory's record of an import, by its bucket's ID. Only holders of the cluster secret can read it.
@@ -48,17 +49,26 @@ func (r *record) describeSource() string {
 	return strings.TrimSuffix(r.Source.Endpoint, "/") + "/" + r.Source.Bucket
 }
 
+func (r *record) getWorkerOwner() assignment.Owner {
+	return assignment.Owner{Remote: r.Source.Endpoint, JobID: r.ImportID}
+}
+
+// getFetchOwner names a remote of its own, so that a client does not wait for the turns of all workers with that source.
+func (r *record) getFetchOwner() assignment.Owner {
+	return assignment.Owner{Remote: "fetches from " + r.Source.Endpoint, JobID: r.ImportID}
+}
+
 // Service serves the commands on imports and the fetches of single keys, and runs the workers for which its node is responsible.
 type Service struct {
 	options   Options
 	records   directory.Table[record]
 	scheduler *assignment.Scheduler[*worker]
 
-	workerBytes, fetchBytes *semaphore.Weighted
-	fetches                 singleflight.Group // By import, and key or prefix.
-	prefixes                prefixCache
-	fetchCount, waiterCount atomic.Int32
-	fetchWarnings           rate.Sometimes
+	budgets       budgets
+	fetches       singleflight.Group // By import, and key or prefix.
+	prefixes      prefixCache
+	waiterCount   atomic.Int32
+	fetchWarnings rate.Sometimes
 
 	mutex   sync.Mutex
 	sources map[uint64]Source // By the ID of the import.
@@ -67,7 +77,7 @@ type Service struct {
 // NewService returns a Service, which runs no worker until Run is called.
 func NewService(options Options) *Service {
 	s := &Service{options: options, records: directory.NewTable[record](options.Directory, "import"), sources: make(map[uint64]Source),
-		fetchWarnings: rate.Sometimes{Interval: warningInterval}, workerBytes: semaphore.NewWeighted(maxBufferedBytes), fetchBytes: semaphore.NewWeighted(maxBufferedBytes)}
+		fetchWarnings: rate.Sometimes{Interval: warningInterval}, budgets: newBudgets()}
 	s.scheduler = assignment.NewScheduler(assignment.Options[*worker]{Directory: options.Directory, Caller: options.Caller,
 		Method: wire.MethodListImportWorkers, ListJobs: s.listJobs,
 		RemoveJobs: func(ctx context.Context, bucketID routing.PartitionID) error {
@@ -98,8 +108,8 @@ func (s *Service) listJobs() (jobs []assignment.Job[*worker]) {
 	return jobs
 }
 
-// newCopier returns a copier of the import of known, which takes its memory from bufferedBytes.
-func (s *Service) newCopier(known *record, bufferedBytes *semaphore.Weighted) (_ *copier, err error) {
+// newCopier returns a copier of the import of known, which acquires budgets as owner. Large objects take their memory from chunkedBytes.
+func (s *Service) newCopier(known *record, owner assignment.Owner, chunkedBytes *assignment.Budget) (_ *copier, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	source := s.sources[known.ImportID]
@@ -109,5 +119,6 @@ func (s *Service) newCopier(known *record, bufferedBytes *semaphore.Weighted) (_
 		}
 		s.sources[known.ImportID] = source
 	}
-	return &copier{service: s, bucketID: known.BucketID, importID: known.ImportID, source: source, bufferedBytes: bufferedBytes}, nil
+	return &copier{service: s, bucketID: known.BucketID, importID: known.ImportID, owner: owner, chunkedBytes: chunkedBytes,
+		source: &budgetedSource{source: source, connections: s.options.Connections, owner: owner}}, nil
 }

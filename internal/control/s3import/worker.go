@@ -112,7 +112,7 @@ func (w *worker) retryStep(ctx context.Context, step func() error) error {
 func (w *worker) Run(ctx context.Context) {
 	var c *copier
 	err := w.retryStep(ctx, func() (err error) {
-		if c, err = w.service.newCopier(w.record, w.service.workerBytes); err == nil {
+		if c, err = w.service.newCopier(w.record, w.record.getWorkerOwner(), w.service.budgets.workerChunkedBytes); err == nil {
 			err = w.service.loadProgress(ctx, w.tracker, w.getRoot().Name)
 		}
 		return err
@@ -219,10 +219,15 @@ func (w *worker) runPass(ctx context.Context, c *copier) error {
 			if err != nil {
 				return err
 			}
+			releaseNodeSlot, err := w.service.budgets.objectSlots.Acquire(ctx, c.owner, 1)
+			if err != nil {
+				return err
+			}
 			started := &pendingObject{listed: listed, done: make(chan struct{})}
 			go func() {
 				defer close(started.done)
 				defer slots.Release(1)
+				defer releaseNodeSlot()
 				w.copyWithRetries(ctx, c, started)
 			}()
 			pending <- started

@@ -39,19 +39,21 @@ func TestOnlyRepetitionOfDeliveredVersionIsSkipped(t *testing.T) {
 	created := wire.Change{ListItem: wire.ListItem{Key: "key", Version: object.Version{CASCount: 1}}}
 	retagged := wire.Change{ListItem: wire.ListItem{Key: "key", Version: object.Version{CASCount: 2}}, CurrentSince: created.Version}
 	require.Equal(t, formatSequencer(0, &created), formatSequencer(0, &retagged))
+	const seed, otherSeed = 1, 2
 	var delivered deliveredSet
 	addOtherEvents := func(prefix string) {
 		for index := range deliveredGenerationSize {
-			delivered.addEvent(&wire.Change{ListItem: wire.ListItem{Key: prefix + strconv.Itoa(index), Version: created.Version}})
+			delivered.addEvent(otherSeed, &wire.Change{ListItem: wire.ListItem{Key: prefix + strconv.Itoa(index), Version: created.Version}})
 		}
 	}
 	addOtherEvents("a")
-	require.False(t, delivered.containsEvent(&retagged))
-	delivered.addEvent(&created)
+	delivered.addEvent(otherSeed, &created)
+	require.False(t, delivered.containsEvent(seed, &retagged))
+	delivered.addEvent(seed, &created)
 	addOtherEvents("b")
-	require.True(t, delivered.containsEvent(&retagged))
+	require.True(t, delivered.containsEvent(seed, &retagged))
 	addOtherEvents("c")
-	require.False(t, delivered.containsEvent(&retagged), "the set must be bounded")
+	require.False(t, delivered.containsEvent(seed, &retagged), "the set must be bounded")
 }
 
 func TestAgeOfRetaggedObjectIsNoLag(t *testing.T) {

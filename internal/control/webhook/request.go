@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/reelhouse/reelstore/internal/control/assignment"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/transport/outbound"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
@@ -105,9 +106,10 @@ func encodeBodies(records []eventRecord) iter.Seq2[[]byte, int] {
 }
 
 // newHTTPClient returns a client that follows no redirect, so that only an administrator chooses where requests go.
-func newHTTPClient() *http.Client {
+// It has no limit on its connections, because its timeout would include the wait for one.
+func newHTTPClient(maxIdleCount int) *http.Client {
 	transport := outbound.NewTransport(requestTimeout)
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxConnectionsPerHost, maxConnectionsPerHost, maxResponseBytes
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes = maxIdleCount, maxConnectionsPerHost, maxResponseBytes
 	return &http.Client{Timeout: requestTimeout, Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
@@ -116,6 +118,21 @@ func computeSignature(key []byte, messageID, timestamp string, body []byte) stri
 	mac := hmac.New(sha256.New, key)
 	fmt.Fprintf(mac, "%s.%s.%s", messageID, timestamp, body)
 	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// postInTurn is postBody for a subscription, once that has a unit of Options.Connections.
+func (s *Service) postInTurn(ctx context.Context, subscriptionID uint64, target *Target, body []byte) error {
+	parsed, err := url.Parse(target.URL)
+	if err != nil {
+		return errors.Unwrap(err) // It is always a *url.Error.
+	}
+	owner := assignment.Owner{Remote: "webhooks of " + parsed.Host, JobID: subscriptionID, MaxRemoteUnits: maxConnectionsPerHost}
+	release, err := s.options.Connections.Acquire(ctx, owner, 1)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return postBody(ctx, s.client, target, body)
 }
 
 // postBody makes one attempt. Its error omits the URL, whose path or query may be confidential.

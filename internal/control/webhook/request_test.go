@@ -45,13 +45,13 @@ func TestRedirectIsAFailureAndErrorsOmitTheURL(t *testing.T) {
 	}))
 	defer receiver.Close()
 	target := &Target{URL: receiver.URL + "/?token=confidential"}
-	require.ErrorContains(t, postBody(t.Context(), newHTTPClient(), target, nil), "status 307")
+	require.ErrorContains(t, postBody(t.Context(), newHTTPClient(1), target, nil), "status 307")
 	require.EqualValues(t, 1, requestCount.Load())
 
 	aborting := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer aborting.Close()
 	target.URL = aborting.URL + "/?token=confidential"
-	err := postBody(t.Context(), newHTTPClient(), target, nil)
+	err := postBody(t.Context(), newHTTPClient(1), target, nil)
 	require.Error(t, err)
 	require.NotContains(t, err.Error(), "confidential")
 }

@@ -35,15 +35,18 @@ type Options struct {
 	Directory  *directory.Directory
 	Dispatcher *dispatch.Dispatcher
 	Caller     *peer.Caller
-	Logger     *slog.Logger
+	// Connections bounds the node's requests to servers outside the cluster.
+	Connections *assignment.Budget
+	Logger      *slog.Logger
 }
 
 // Service changes the notifications of buckets, and delivers those for which its node is responsible.
 type Service struct {
-	options Options
-	targets directory.Table[Target]
-	buckets directory.Table[bucketRecord]
-	client  *http.Client
+	options   Options
+	targets   directory.Table[Target]
+	buckets   directory.Table[bucketRecord]
+	client    *http.Client
+	delivered deliveredSet
 
 	scheduler    *assignment.Scheduler[*worker]
 	backlogSlots map[string]*semaphore.Weighted // By target. Only the goroutine of the scheduler uses the map.
@@ -54,7 +57,7 @@ type Service struct {
 // NewService returns a Service, which delivers nothing until Run is called.
 func NewService(options Options) *Service {
 	s := &Service{options: options, targets: OpenTargets(options.Directory), buckets: directory.NewTable[bucketRecord](options.Directory, "notification"),
-		client: newHTTPClient(), backlogSlots: make(map[string]*semaphore.Weighted)}
+		client: newHTTPClient(int(options.Connections.GetCapacity() / 2)), backlogSlots: make(map[string]*semaphore.Weighted)}
 	s.scheduler = assignment.NewScheduler(assignment.Options[*worker]{Directory: options.Directory, Caller: options.Caller,
 		Method: wire.MethodListWebhookWorkers, ListJobs: s.listJobs, RemoveJobs: s.removeRules})
 	return s

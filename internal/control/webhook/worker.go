@@ -15,6 +15,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/watch"
 	"github.com/reelhouse/reelstore/internal/base/clock"
+	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
@@ -51,7 +52,7 @@ type worker struct {
 
 	bucket                              string
 	recreationCount                     uint32
-	delivered                           deliveredSet
+	deliveredSeed                       uint64 // Selects this worker's events in the service's deliveredSet.
 	cursor                              string
 	isLoaded, isDirty, holdsBacklogSlot bool
 	savedAt                             time.Time
@@ -63,7 +64,7 @@ type worker struct {
 
 func newWorker(service *Service, known *subscription) *worker {
 	return &worker{service: service, subscription: known, backlogSlots: service.backlogSlots[known.targetName], caughtUpAt: time.Now(),
-		logger: service.options.Logger.With("webhook", known.targetName), warnings: rate.Sometimes{Interval: warningInterval}}
+		deliveredSeed: routing.DrawID[uint64](), logger: service.options.Logger.With("webhook", known.targetName), warnings: rate.Sometimes{Interval: warningInterval}}
 }
 
 // computeLag returns the age of the oldest undelivered change or, while the watch stalls, the time for which it has.
@@ -188,8 +189,8 @@ func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) erro
 		change := &changes[index]
 		if change.Kind == wire.ChangeReset {
 			w.logger.Warn("a forced recovery makes a webhook repeat the last event of each key of a partition", "bucket", w.bucket)
-			w.delivered = deliveredSet{}
-		} else if w.delivered.containsEvent(change) {
+			w.deliveredSeed = routing.DrawID[uint64]()
+		} else if w.service.delivered.containsEvent(w.deliveredSeed, change) {
 			continue
 		} else if ruleIndex := slices.IndexFunc(w.subscription.rules, func(rule Rule) bool { return rule.matchesChange(change) }); ruleIndex >= 0 {
 			records = append(records, newEventRecord(w.bucket, w.recreationCount, w.subscription.rules[ruleIndex].ID, change))
@@ -221,7 +222,7 @@ func (w *worker) deliverChanges(ctx context.Context, changes []wire.Change) erro
 		return err
 	}
 	for _, change := range selected {
-		w.delivered.addEvent(change)
+		w.service.delivered.addEvent(w.deliveredSeed, change)
 	}
 	return nil
 }
@@ -269,7 +270,7 @@ func (w *worker) postUntilAccepted(ctx context.Context, body []byte, recordCount
 	for attempt := 0; ; attempt++ {
 		err := errors.New("the webhook has been removed")
 		if target, isFound := service.targets.Get(w.subscription.targetName); isFound {
-			err = postBody(ctx, service.client, target, body)
+			err = service.postInTurn(ctx, w.subscription.id, target, body)
 		}
 		if err == nil {
 			service.requestCount.Add(1)
