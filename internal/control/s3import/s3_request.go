@@ -30,10 +30,10 @@ const (
 	emptyBodySHA256  = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 )
 
-// NewS3Connector returns a Connector whose sources share their HTTP connections.
-func NewS3Connector() Connector {
+// NewS3Connector returns a Connector whose sources share their HTTP connections, and keep up to maxIdleCount idle ones.
+func NewS3Connector(maxIdleCount int) Connector {
 	transport := outbound.NewTransport(sourceTimeout)
-	transport.MaxIdleConnsPerHost = 2 * maxObjectCount
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleCount, maxIdleCount
 	return func(source *adminapi.ImportSource) (Source, error) {
 		endpoint, err := url.Parse(source.Endpoint)
 		if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" ||

@@ -25,7 +25,7 @@ func startSource(t *testing.T, options adminapi.ImportSource, handler http.Handl
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	options.Endpoint, options.Bucket, options.Region, options.AccessKey, options.SecretKey = server.URL, "clips", "eu-west-1", "access", "secret"
-	source, err := NewS3Connector()(&options)
+	source, err := NewS3Connector(1)(&options)
 	require.NoError(t, err)
 	return source
 }
