@@ -201,7 +201,7 @@ func (s *server) startNode(secrets auth.Secrets, setProgress func(string)) (err 
 		ID: routing.NodeID(config.NodeID), Address: config.Address, Zone: config.Zone, S3Endpoint: config.getS3Endpoint(),
 		Seeds: config.Seeds, Secret: secrets[0], OtherSecrets: secrets[1:], Transport: s.peerPool, EventLoop: s.eventLoop, Clock: time.Now, Logger: s.logger,
 		Continuity: s.continuity, HeartbeatTransport: s.unprovenPool, Timeouts: &s.handshakeTimeout, AuditLog: s.auditLog, VersionBound: &s.versionBound,
-		ConnectToCluster: connectToCluster, ConnectToS3: s3import.NewS3Connector(s.descriptors.outboundRequestCount / 2),
+		ConnectToCluster: new(originPools).connectToCluster, ConnectToS3: s3import.NewS3Connector(s.descriptors.outboundRequestCount / 2),
 		OutboundRequestLimit: s.descriptors.outboundRequestCount,
 		Store: storage.Options{Directory: config.DataDirectory, Mark: mark, OnProgress: setProgress, CacheBytes: storeCacheBytes,
 			CapacityBytes: int64(config.DiskCapacity), EraseDeadline: config.EraseDeadline, MaxOpenFiles: s.descriptors.storeFileCount},
