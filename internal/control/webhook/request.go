@@ -120,19 +120,27 @@ func computeSignature(key []byte, messageID, timestamp string, body []byte) stri
 	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
 }
 
-// postInTurn is postBody for a subscription, once that has a unit of Options.Connections.
-func (s *Service) postInTurn(ctx context.Context, subscriptionID uint64, target *Target, body []byte) error {
-	parsed, err := url.Parse(target.URL)
-	if err != nil {
-		return errors.Unwrap(err) // It is always a *url.Error.
+// postInTurn is postBody for a subscription, once that has a unit of Options.Connections. It calls getTarget again after the wait,
+// which may take minutes.
+func (s *Service) postInTurn(ctx context.Context, subscriptionID uint64, getTarget func() (*Target, bool), body []byte) error {
+	for target, isFound := getTarget(); isFound; {
+		awaitedURL := target.URL
+		parsed, err := url.Parse(awaitedURL)
+		if err != nil {
+			return errors.Unwrap(err) // It is always a *url.Error.
+		}
+		owner := assignment.Owner{Remote: "webhooks of " + parsed.Host, JobID: subscriptionID, MaxRemoteUnits: maxConnectionsPerHost}
+		release, err := s.options.Connections.Acquire(ctx, owner, 1)
+		if err != nil {
+			return err
+		}
+		if target, isFound = getTarget(); isFound && target.URL == awaitedURL {
+			defer release()
+			return postBody(ctx, s.client, target, body)
+		}
+		release()
 	}
-	owner := assignment.Owner{Remote: "webhooks of " + parsed.Host, JobID: subscriptionID, MaxRemoteUnits: maxConnectionsPerHost}
-	release, err := s.options.Connections.Acquire(ctx, owner, 1)
-	if err != nil {
-		return err
-	}
-	defer release()
-	return postBody(ctx, s.client, target, body)
+	return errors.New("the webhook has been removed")
 }
 
 // postBody makes one attempt. Its error omits the URL, whose path or query may be confidential.

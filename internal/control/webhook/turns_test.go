@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,11 +40,12 @@ func TestTimeoutStartsAfterWaitForConnection(t *testing.T) {
 			}()
 			return clientEnd, nil
 		}
+		getTarget := func() (*Target, bool) { return &Target{URL: "http://receiver.invalid"}, true }
 		var posts sync.WaitGroup
 		var acceptedCount atomic.Int32
 		for subscriptionID := range uint64(requestCount) {
 			posts.Go(func() {
-				if service.postInTurn(t.Context(), subscriptionID, &Target{URL: "http://receiver.invalid"}, nil) == nil {
+				if service.postInTurn(t.Context(), subscriptionID, getTarget, nil) == nil {
 					acceptedCount.Add(1)
 				}
 			})
@@ -51,4 +53,17 @@ func TestTimeoutStartsAfterWaitForConnection(t *testing.T) {
 		posts.Wait()
 		require.EqualValues(t, requestCount, acceptedCount.Load())
 	})
+}
+
+func TestURLThatIsReplacedDuringWaitReceivesNothing(t *testing.T) {
+	paths := make(chan string, 1)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { paths <- request.URL.Path }))
+	defer receiver.Close()
+	service := &Service{options: Options{Connections: assignment.NewBudget(assignment.Limits{Capacity: 1})}, client: newHTTPClient(1)}
+	path := "/original"
+	require.NoError(t, service.postInTurn(t.Context(), 1, func() (*Target, bool) {
+		defer func() { path = "/replacement" }()
+		return &Target{URL: receiver.URL + path}, true
+	}, nil))
+	require.Equal(t, "/replacement", <-paths)
 }

@@ -267,11 +267,9 @@ func (w *worker) confirmSettings(ctx context.Context) error {
 // postUntilAccepted looks the target up for each attempt, so that a new URL takes effect.
 func (w *worker) postUntilAccepted(ctx context.Context, body []byte, recordCount int) error {
 	service := w.service
+	getTarget := func() (*Target, bool) { return service.targets.Get(w.subscription.targetName) }
 	for attempt := 0; ; attempt++ {
-		err := errors.New("the webhook has been removed")
-		if target, isFound := service.targets.Get(w.subscription.targetName); isFound {
-			err = service.postInTurn(ctx, w.subscription.id, target, body)
-		}
+		err := service.postInTurn(ctx, w.subscription.id, getTarget, body)
 		if err == nil {
 			service.requestCount.Add(1)
 			service.eventCount.Add(uint64(recordCount))
