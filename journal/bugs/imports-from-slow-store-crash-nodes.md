@@ -1,17 +1,11 @@
 # Imports from a slow store use up the descriptors, and the nodes exit
 
-**Open.** An independent test found it. [`limits/imports-from-slow-store-crash-nodes`](../../test/knownissues/testdata/limits/imports-from-slow-store-crash-nodes/run) shows it, as an expected failure of `TestScripts`. No fix has been tried; the one below is a suggestion.
+Found by an independent model-run test of fbce5825: `limits/imports-from-slow-store-crash-nodes`. With `ulimit -n 4096`, 240 imports from a store that takes 2 s for each request made nodes exit with `too many open files`.
 
-**Kind:** crash.
+**Cause.** Each import had 64 requests in flight, and up to eight times as many for the sizes of parts. Nothing bounded their sum, and the division of the descriptors did not know them.
 
-**Trigger:** three nodes have `ulimit -n 4096`; the documented minimum is 500. An operator starts 240 imports with `--no-wait`, as a migration of many buckets does. The old store takes 2 s for each request, as one does under that load. A client uploads to another bucket.
+**Fix.** Every request of an import or a webhook takes a unit of one of [the budgets of a node](../designs/job-budgets.md), whose size is reserved from the descriptors. A second budget bounds the objects that a node's imports copy at a time. The script's nodes now have at most 187 descriptors.
 
-**Expected:** the imports take their time, and other buckets serve.
+**Cost.** Clients lose up to 256 descriptors, or 1,024 from a limit of 32,768 on. Below a limit of about 3,200, a lone import has fewer than its 64 requests.
 
-**Got:** within seconds the nodes have no descriptor left. They accept no connection, and exit with 1 when the log needs its next segment: `storage failure ... too many open files`. With an old store that stalls for 20 s, all three exited. The imports are stored, so they start again after a restart (inferred). With a limit of 20,000 and a store that takes 5 s, 700 imports took the nodes to 750 MB, against a bound of 579 MB (L2), and the commands became too slow to start more.
-
-**Repeated:** 5 of 5. **Control:** 12 imports take about 500 descriptors on the busiest node.
-
-**Cause:** `maxObjectCount` (`internal/control/s3import/copy.go:25`) allows 64 requests for each import, and a node runs all its imports at once. The HEAD of each object precedes the byte budget (`copy.go:69`), and the shared transport has no `MaxConnsPerHost` (`source.go:55`). `descriptorBudget` (`internal/app/server/descriptors.go`) does not know these connections. So a node fails from about `ulimit -n` / 64 imports on, unless its memory runs short first.
-
-**Fix:** bound the objects in flight of all of a node's imports together, and reserve that many descriptors. The connections of webhooks (64 for each host) and of standbys (a transport for each) are outside the budget too.
+**Tests.** `TestImportsOfOneNodeShareItsConnections`, `TestPortsShareDescriptorsWithoutExceedingThem`.
