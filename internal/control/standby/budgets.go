@@ -8,11 +8,13 @@ const (
 	// maxSlotCount bounds the keys, and separately the archive rows and the chunks, that the workers of a node copy at a time. Each
 	// takes a goroutine and a round trip to the origin. A lone worker gets 1,024.
 	maxSlotCount = 1536
+	// maxLongListingCount bounds the heads that compare full pages of archive rows at a time.
+	maxLongListingCount = 96
 	// minSlotCount of each kind remain for every worker, because a copy keeps its slot until it has succeeded.
 	minSlotCount = 4
 	// maxBufferedBytes bounds the chunks and archive rows that the workers of a node have in transit. It allows a lone worker
-	// 700 MB/s over a round trip of 80 ms. The bodies of heads have a second budget of this size, because they wait for rows.
-	maxBufferedBytes = 80 << 20
+	// 780 MB/s over a round trip of 80 ms. The bodies of heads have a second budget of this size, because they wait for rows.
+	maxBufferedBytes = 90 << 20
 	// maxWrittenBytes bounds those of them that are being written to a standby. More would only fill the queues of its sources.
 	maxWrittenBytes = 12 << 20
 	// minWriteWeight is what a write without a large body takes of maxWrittenBytes.
@@ -23,6 +25,7 @@ const (
 type budgets struct {
 	keySlots      *assignment.Budget
 	headBytes     *assignment.Budget
+	longListings  *assignment.Budget
 	rowSlots      *assignment.Budget
 	chunkSlots    *assignment.Budget
 	bufferedBytes *assignment.Budget
@@ -34,6 +37,7 @@ func newBudgets() budgets {
 	return budgets{
 		keySlots:      assignment.NewBudget(slotLimits),
 		headBytes:     assignment.NewBudget(assignment.Limits{Capacity: maxBufferedBytes, JobMinimum: 1}), // The chunks of a head's rows are retried.
+		longListings:  assignment.NewBudget(assignment.Limits{Capacity: maxLongListingCount, JobMinimum: 1}),
 		rowSlots:      assignment.NewBudget(slotLimits),
 		chunkSlots:    assignment.NewBudget(slotLimits),
 		bufferedBytes: assignment.NewBudget(assignment.Limits{Capacity: maxBufferedBytes}),

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -12,7 +13,11 @@ import (
 	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
-const maxRowLimit = 1000
+const (
+	// The first page of a listing of rows is short, so that it needs no unit of budgets.longListings.
+	maxFirstRowLimit = 64
+	maxRowLimit      = 1000
+)
 
 // copySkippedRows copies the rows that the origin's heads between heldVersion and head have added or changed. It returns
 // the keys of the standby's rows that they have removed.
@@ -34,14 +39,16 @@ func (w *worker) copySkippedRows(ctx context.Context, bucket string, head *objec
 func (w *worker) copyRowsAfter(ctx context.Context, bucket string, head *object.Entry, after object.Version) (originCount uint64, removedKeys []string, err error) {
 	origin := newRowListing(w.origin.dispatcher, w.origin.name, w.origin.bucketID, head, after)
 	standby := newRowListing(w.service.options.Dispatcher, bucket, w.record.BucketID, head, after)
-	releaseSlots, err := w.acquireRowSlots(ctx, origin.request.Limit)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer releaseSlots()
+	var releaseListing func()
 	var copies errgroup.Group
 	copies.SetLimit(rowConcurrency)
-	for {
+	for err == nil {
+		if releaseListing == nil && (origin.needsLongPage() || standby.needsLongPage()) {
+			if releaseListing, err = w.service.budgets.longListings.Acquire(ctx, w.origin.owner, 1); err != nil {
+				break
+			}
+			defer releaseListing()
+		}
 		var row, held *wire.ListItem
 		if row, err = origin.peekRow(ctx); err != nil {
 			err = wrapError(err, "list the origin's versions")
@@ -65,17 +72,14 @@ func (w *worker) copyRowsAfter(ctx context.Context, bucket string, head *object.
 			}
 		}
 		changed := *row // A pointer would keep its page in memory.
-		copies.Go(func() error {
+		err = w.startRowStep(ctx, &copies, func() error {
 			if err := w.tryCopyOnce(ctx, &changed); !errors.Is(err, errRowRemoved) {
 				return err
 			}
 			return nil // The watch reports that removal.
 		})
 	}
-	if copyErr := copies.Wait(); err == nil {
-		err = copyErr
-	}
-	return originCount, removedKeys, err
+	return originCount, removedKeys, cmp.Or(err, copies.Wait())
 }
 
 // rowListing holds one page of the live archive rows of a key, which it lists in the order of falling IDs.
@@ -90,7 +94,12 @@ type rowListing struct {
 
 func newRowListing(dispatcher *dispatch.Dispatcher, bucket string, bucketID routing.PartitionID, head *object.Entry, after object.Version) *rowListing {
 	return &rowListing{dispatcher: dispatcher, bucket: bucket, after: after, request: wire.ListRowsRequest{BucketID: bucketID, Key: head.Key,
-		Before: head.Version, Limit: int(min(head.Version.CASCount-after.CASCount-1, maxRowLimit-1)) + 1}}
+		Before: head.Version, Limit: int(min(head.Version.CASCount-after.CASCount-1, maxFirstRowLimit-1)) + 1}}
+}
+
+// needsLongPage reports whether peekRow would request a page other than the first.
+func (l *rowListing) needsLongPage() bool {
+	return len(l.rows) == 0 && !l.isLastPage && l.request.Limit == maxRowLimit
 }
 
 // peekRow returns the next row, or nil at the end.

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,22 +72,26 @@ func (w *worker) importHead(ctx context.Context, bucket string, head *object.Ent
 	if latest, err := w.readOriginEntry(ctx, head.Key); err != nil || latest.Version != head.Version {
 		return wrapError(err, "read from the origin")
 	}
-	releaseSlots, err := w.acquireRowSlots(ctx, len(removedKeys))
-	if err != nil {
-		return err
-	}
-	defer releaseSlots()
 	var removals errgroup.Group
 	removals.SetLimit(rowConcurrency)
 	for _, key := range removedKeys {
-		removals.Go(func() error { return w.removeRow(ctx, key) })
+		if err := w.startRowStep(ctx, &removals, func() error { return w.removeRow(ctx, key) }); err != nil {
+			return cmp.Or(removals.Wait(), err)
+		}
 	}
 	return removals.Wait()
 }
 
-// acquireRowSlots takes the slots with which the copy of one head handles rowCount rows.
-func (w *worker) acquireRowSlots(ctx context.Context, rowCount int) (release func(), err error) {
-	return w.service.budgets.rowSlots.Acquire(ctx, w.origin.owner, int64(min(rowCount, rowConcurrency)))
+// startRowStep runs step in group, once the node has a slot for a row. It fails only if ctx ends.
+func (w *worker) startRowStep(ctx context.Context, group *errgroup.Group, step func() error) error {
+	releaseSlot, err := w.service.budgets.rowSlots.Acquire(ctx, w.origin.owner, 1)
+	if err == nil {
+		group.Go(func() error {
+			defer releaseSlot()
+			return step()
+		})
+	}
+	return err
 }
 
 // storePrecedingRows returns once the standby has the archive rows of every write that precedes head (A2). The watch may deliver them

@@ -123,7 +123,7 @@ func TestStandbyComparesRowsOfOneKeyOnceForManyDeletes(t *testing.T) {
 
 // The standby has two pages of rows. Only its copy of the head can find the changes, of which each page has some.
 func TestSkippedHeadComparesEveryPageOfRows(t *testing.T) {
-	const versionCount = 1010
+	const versionCount = 80
 	runSitePair(t, func(p *sitePair) {
 		require.NoError(p.t, p.origin.setVersioning("e", mainBucket, routing.VersioningEnabled))
 		outage := p.origin.network.rejectMessages(matchStandby())
@@ -135,7 +135,7 @@ func TestSkippedHeadComparesEveryPageOfRows(t *testing.T) {
 		p.waitForCatchUp()
 		later := p.skipHead(func() {
 			defer p.origin.network.rejectMessages(matchStandby()).releaseMessages()
-			for _, index := range []int{versionCount - 1, 1001, 1000, 5} {
+			for _, index := range []int{versionCount - 1, 66, 65, 64, 63, 5} {
 				require.NoError(p.t, versionClient{p.origin.newClientVia(time.Second), mainBucket}.removeVersion(testKey, ids[index]))
 				ids = slices.Delete(ids, index, index+1)
 			}
