@@ -14,6 +14,7 @@ Each file records one decision.
 - [Abandoned commands, revocation and rights](designs/commands-and-rights.md)
 - [Accepted values in memory](designs/accepted-values-in-memory.md)
 - [Admission policy](designs/admission-policy.md)
+- [Budgets for a node's standbys, imports and webhooks](designs/job-budgets.md)
 - [Bulk clients on a saturated bucket](designs/bulk-clients.md)
 - [Cells](designs/cells.md)
 - [Changes of a selected version](designs/selected-versions.md)
@@ -21,6 +22,7 @@ Each file records one decision.
 - [Chunks on slow links](designs/slow-links.md)
 - [Client promises that conflict](designs/conflicting-client-promises.md)
 - [Conditional first writes after an upgrade](designs/conditional-first-writes.md)
+- [Congestion control in the client](designs/client-congestion-control.md)
 - [Connection fan-out: direct connections against forwarding](designs/connection-fan-out.md)
 - [Dates and ages under wrong clocks](designs/cluster-time.md)
 - [Detecting a copy that lags](designs/copy-lag.md)

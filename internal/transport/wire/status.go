@@ -85,7 +85,7 @@ type Status struct {
 	Config           *routing.Config // Set when the node has a newer config than the request named.
 	RetryAfterMicros uint32
 	Hints            *Hints
-	IsWriteLimit     bool   // CodeOverloaded is due to the write limit of a transfer, not to the node's load.
+	IsWriteLimit     bool   // CodeOverloaded is due to the write limit of a transfer or of slow sources, not to the node's load.
 	WinnerID         uint64 // With CodeConflict to a put: the writer that has won the token's base, or 0.
 }
 
