@@ -13,7 +13,8 @@ coordinator first has R7 choose a head that repeats the copied one. It sorts abo
 with lost tags.
 
 **Cost.** With versioning, the first version of each key in a former standby takes one more round, a scan of its rows. A handover
-under cluster version 5 sets `Site.IsCompleteCopy`, which spares that. A key with such rows takes one more write, which a watch
+under cluster version 5 sets `Site.IsCompleteCopy`, which spares that, [if its origin is complete](lost-version-returns-after-failback.md).
+A key with such rows takes one more write, which a watch
 reports, and which fails a put with the Go client's `IfVersion` once. A coordinator of fbce5825 still admits the rows.
 
 **Tests.** `TestVersionThatForcedPromotionHasLostStaysLost`, `TestFirstVersionThatForcedPromotionHasLostStaysLost` and

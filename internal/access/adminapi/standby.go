@@ -122,6 +122,8 @@ type HandoverReply struct {
 	Location        string              `json:"location"`          // Of the origin.
 	OpenUploadCount int                 `json:"open_upload_count"` // Only HandoverDescribe sets it.
 	ExportsUploads  bool                `json:"exports_uploads"`   // The origin serves wire.WatchRequest.IsForUploads.
+	// IsComplete says that no forced promotion, and no forced recovery of the root, has left archive rows without their heads (A2).
+	IsComplete bool `json:"complete"`
 }
 
 // ReplicateBucket starts the replication, and does not wait for the copy.

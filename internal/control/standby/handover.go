@@ -140,7 +140,7 @@ func (w *worker) tryHandover(ctx context.Context, current mode) (origin *adminap
 
 // completeHandover opens the standby, whose origin has handed over to it.
 func (w *worker) completeHandover(ctx context.Context, origin *adminapi.HandoverReply) error {
-	if err := w.service.openStandby(ctx, w.record.BucketID, &origin.Settings); err != nil {
+	if err := w.service.openStandby(ctx, w.record.BucketID, origin); err != nil {
 		return err
 	}
 	if !w.fencedAt.IsZero() {
@@ -159,22 +159,23 @@ func (s *Service) openWithoutHandover(ctx context.Context, known *record) error 
 }
 
 // openStandby returns once every partition of the standby refuses imports and accepts writes. It adopts the ACL, the CORS and lifecycle
-// rules and the versioning of originSettings, unless that is nil.
-func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID, originSettings *routing.Settings) error {
+// rules and the versioning of origin, unless that is nil.
+func (s *Service) openStandby(ctx context.Context, bucketID routing.PartitionID, origin *adminapi.HandoverReply) error {
 	ctx = requester.WithWaitCheck(ctx, nil) // The record or the origin has decided.
 	root, err := s.options.Reconfigurer.Propose(ctx, bucketID, func(current *routing.Config) (*routing.Config, error) {
 		if current.Settings.Site.Role != routing.RoleStandby {
 			return nil, nil
 		}
 		successor := current.BecomePrimary()
-		if originSettings != nil {
+		if origin != nil {
+			originSettings := &origin.Settings
 			successor.Settings.IsPublicRead, successor.Settings.CORS = originSettings.IsPublicRead, originSettings.CORS
 			successor.Settings.Lifecycle = originSettings.Lifecycle
 			successor.Settings.Policy = originSettings.Policy
 			successor.Settings.SetOwnership(originSettings.GetOwnership())
 			successor.Settings.Versioning = cmp.Or(originSettings.Versioning, current.Settings.Versioning)
 			s.adoptHistoryStart(&successor.Settings, originSettings)
-			successor.Settings.Site.IsCompleteCopy = s.options.Directory.GetClusterVersion() >= version.Cluster5
+			successor.Settings.Site.IsCompleteCopy = origin.IsComplete && s.options.Directory.GetClusterVersion() >= version.Cluster5
 		}
 		return successor, nil
 	})

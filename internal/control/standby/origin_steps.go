@@ -37,7 +37,7 @@ func (s *Service) ServeHandover(ctx context.Context, root *routing.Config, reque
 		return nil, err
 	}
 	reply := &adminapi.HandoverReply{BucketID: root.PartitionID, IsHashed: root.Interval.IsHashed, Settings: root.Settings, Location: s.describeLocation(root),
-		ExportsUploads: s.options.Directory.GetClusterVersion() >= version.Cluster5}
+		ExportsUploads: s.options.Directory.GetClusterVersion() >= version.Cluster5, IsComplete: !root.WasForced() && !root.MayBePartialCopy()}
 	switch request.Step {
 	case adminapi.HandoverDescribe:
 		reply.OpenUploadCount, err = s.countOpenUploads(ctx, root)

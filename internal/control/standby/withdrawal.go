@@ -51,7 +51,7 @@ func (s *Service) withdrawPromotion(ctx context.Context, known *record, reason s
 		origin, err := s.callOrigin(ctx, known, adminapi.HandoverAbort)
 		switch {
 		case err == nil && hasHandedOver(origin, known.BucketID):
-			return true, s.openStandby(ctx, known.BucketID, &origin.Settings)
+			return true, s.openStandby(ctx, known.BucketID, origin)
 		case err != nil && wire.GetCode(err) != wire.CodeNoSuchBucket:
 			return false, wire.NewError(wire.CodePreconditionFailed, "the handover may have committed, so the promotion continues; repeat this command, "+
 				"or promote with --force if the origin is lost: %s", wire.GetStatus(err).Message)

@@ -155,7 +155,7 @@ type Site struct {
 	// RecreationCount is one above that of the deleted bucket with this name, or that of the origin if the bucket was created as a
 	// standby. It never changes, and is 0 in a bucket that was created before version.Cluster5. With it, a key's events have one order (R21).
 	RecreationCount uint32
-	// IsCompleteCopy says that a handover under version.Cluster5 has opened this former standby, so that it lacks no write of its origin.
+	// IsCompleteCopy says that a handover under version.Cluster5 has opened this former standby, and that its origin had lost no writes.
 	IsCompleteCopy bool
 }
 

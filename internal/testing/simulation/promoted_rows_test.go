@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/reelhouse/reelstore/internal/access/adminapi"
 	"github.com/reelhouse/reelstore/internal/access/dispatch"
+	"github.com/reelhouse/reelstore/internal/app/node"
 	"github.com/reelhouse/reelstore/internal/model/object"
 	"github.com/reelhouse/reelstore/internal/model/routing"
 	"github.com/reelhouse/reelstore/internal/quorum/replica"
@@ -156,5 +158,35 @@ func TestPutAfterHandoverScansNoRows(t *testing.T) {
 		p.waitForState(adminapi.StandbyPromoted)
 		p.standby.network.rejectMessages(matchRequests(wire.MethodScan), matchBucket(p.standby.partitionID))
 		p.addPromotedVersion()
+	})
+}
+
+// The origin's forced recovery may have left a row above its key's head. The standby copies that row too.
+func TestHandoverKeepsLostVersionOfOriginLost(t *testing.T) {
+	runPreparedSitePair(t, func(origin *scenario) {
+		_, err := origin.runConfigCommand("e", func(ctx context.Context, running *node.Node) (*routing.Config, error) {
+			return running.Reconfigurer.Propose(ctx, origin.partitionID, func(current *routing.Config) (*routing.Config, error) {
+				if current.WasForced() {
+					return nil, nil
+				}
+				return current.RaiseEpoch(), nil
+			})
+		})
+		require.NoError(origin.t, err)
+	}, func(p *sitePair) {
+		p.setOriginVersioning(routing.VersioningEnabled)
+		first := p.addVersion(100)
+		p.startPromotion()
+		p.waitForState(adminapi.StandbyPromoted)
+		found, err := p.standby.newClientVia(time.Second).dispatcher.Get(p.t.Context(), mainBucket, testKey, dispatch.GetOptions{})
+		require.NoError(p.t, err)
+		lost := found.Entry
+		lost.Version = first.GetSuccessor()
+		lost.Attributes = object.SetAttribute(lost.Attributes, object.VersionStateAttribute, (&object.VersionState{ID: lost.Version}).Encode())
+		config := p.standby.getConfig()
+		for _, source := range config.Sources {
+			require.NoError(p.t, p.standby.getReplica(string(source.NodeID)).Apply(config.Version, replica.Item{Entry: object.CreateArchiveRow(&lost), Body: found.Body}))
+		}
+		require.Equal(p.t, []object.Version{p.addPromotedVersion(), first}, p.listVersionsCopiedBy(time.Now()))
 	})
 }

@@ -120,9 +120,15 @@ type sitePair struct {
 
 // runSitePair runs script once the standby has caught up with its empty origin.
 func runSitePair(t *testing.T, script func(*sitePair)) {
+	runPreparedSitePair(t, func(*scenario) {}, script)
+}
+
+// runPreparedSitePair is runSitePair, and calls prepareOrigin before the replication starts.
+func runPreparedSitePair(t *testing.T, prepareOrigin func(*scenario), script func(*sitePair)) {
 	runTwoClusters(t, func(t *testing.T, setClusters func(origin, standby *cluster)) {
 		p := &sitePair{t: t, standby: &scenario{t: t, cluster: newCluster(2, 9, node.Timing{DiscardGrace: time.Second})}}
 		p.origin = startSizedScenario(t, func(origin *cluster) { setClusters(origin, p.standby.cluster) }, 12)
+		prepareOrigin(p.origin)
 		require.NoError(t, p.standby.createSystemBucket(systemNames))
 		p.standby.replicateMainBucket(t)
 		p.admin, p.standby.partitionID = p.standby.newOperatorClient(), p.standby.monitor.getNewestConfig(mainBucket).PartitionID
