@@ -20,7 +20,7 @@ const (
 	maxFlushWait = 10 * time.Second
 	// flushTimeout bounds the flush of one subscription. It covers a request, so that a slow receiver advances the cursor too.
 	flushTimeout = requestTimeout + 5*time.Second
-	// maxFlushCount bounds the subscriptions that a node flushes at once, each of which holds a batch.
+	// maxFlushCount bounds the subscriptions of one target that a node flushes at once, each of which holds a batch.
 	maxFlushCount = 64
 )
 
@@ -31,11 +31,13 @@ const (
 type Flusher struct {
 	service  *Service // Its scheduler does not run.
 	requests chan flushRequest
+	slots    sync.Map // Holds a *semaphore.Weighted by target name, so that a dead receiver delays no other.
 }
 
 type flushRequest struct {
 	worker *worker
-	result chan error // Has a capacity of 1.
+	slots  *semaphore.Weighted // The request holds one.
+	result chan error          // Has a capacity of 1.
 }
 
 // NewFlusher returns a Flusher for the subscriptions of service. It delivers nothing until Run is called.
@@ -48,11 +50,11 @@ func (f *Flusher) Run(ctx context.Context) {
 	defer f.service.client.CloseIdleConnections()
 	var flushes sync.WaitGroup
 	defer flushes.Wait()
-	for slots := semaphore.NewWeighted(maxFlushCount); slots.Acquire(ctx, 1) == nil; {
+	for {
 		select {
 		case request := <-f.requests:
 			flushes.Go(func() {
-				defer slots.Release(1)
+				defer request.slots.Release(1)
 				request.result <- request.worker.flushEvents(ctx)
 			})
 		case <-ctx.Done():
@@ -83,23 +85,34 @@ func (f *Flusher) FlushBucket(ctx context.Context, root *routing.Config) error {
 	return flushes.Wait()
 }
 
+// startFlush passes w to Run once its target has a free slot. The channel receives the result, or nothing if ctx ends first.
+func (f *Flusher) startFlush(ctx context.Context, w *worker) <-chan error {
+	slots, _ := f.slots.LoadOrStore(w.subscription.targetName, semaphore.NewWeighted(maxFlushCount))
+	request := flushRequest{w, slots.(*semaphore.Weighted), make(chan error, 1)}
+	if request.slots.Acquire(ctx, 1) == nil {
+		select {
+		case f.requests <- request:
+		case <-ctx.Done():
+			request.slots.Release(1)
+		}
+	}
+	return request.result
+}
+
 func (f *Flusher) waitForFlush(ctx context.Context, w *worker) error {
 	bucket, targetName := w.bucket, w.subscription.targetName
-	for requests, result := f.requests, make(chan error, 1); ; requests = nil {
-		select {
-		case requests <- flushRequest{w, result}:
-		case err := <-result:
-			if code := wire.GetCode(err); code == wire.CodeOK || code == wire.CodeNoSuchBucket {
-				return err
-			}
-			return wire.NewError(wire.CodeUnavailable, "deliver the events of bucket %s to webhook %q: %v", bucket, targetName, err)
-		case <-ctx.Done():
-			if !w.hasPendingEvent() {
-				return wire.NewError(wire.CodeUnavailable, "the events of bucket %s for webhook %q were not read in time", bucket, targetName)
-			}
-			return wire.NewError(wire.CodeNotEmpty, "bucket %s holds events that webhook %q has not accepted yet; repeat the deletion, "+
-				"or remove the bucket's notification rules to discard them", bucket, targetName)
+	select {
+	case err := <-f.startFlush(ctx, w):
+		if code := wire.GetCode(err); code == wire.CodeOK || code == wire.CodeNoSuchBucket {
+			return err
 		}
+		return wire.NewError(wire.CodeUnavailable, "deliver the events of bucket %s to webhook %q: %v", bucket, targetName, err)
+	case <-ctx.Done():
+		if !w.hasPendingEvent() {
+			return wire.NewError(wire.CodeUnavailable, "the events of bucket %s for webhook %q were not read in time", bucket, targetName)
+		}
+		return wire.NewError(wire.CodeNotEmpty, "bucket %s holds events that webhook %q has not accepted yet; repeat the deletion, "+
+			"or remove the bucket's notification rules to discard them", bucket, targetName)
 	}
 }
 
