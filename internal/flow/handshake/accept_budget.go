@@ -28,6 +28,11 @@ const (
 	InitialDialShare   = 1.0 / 32
 	maxDialShareFactor = 1.2
 	minDialShare       = 1.0 / 256
+	// InitialCongestedDialShare applies if only the network is congested. Handshakes may be the cause, but clients need them.
+	InitialCongestedDialShare = 1.0 / 16
+	// Congestion lowers the share by at most minDialShareFactor per FilterInterval, and leaves minCongestedAcceptShare of the limit on accepts.
+	minDialShareFactor      = 1.0 / 4
+	minCongestedAcceptShare = 0.5
 )
 
 // AcceptBudget bounds the handshakes of one server's clients. Peers are exempt. It is safe for concurrent use.
@@ -76,7 +81,23 @@ func (b *AcceptBudget) ReserveReplacement(now time.Time, connectionLimit int) (i
 func (b *AcceptBudget) AdjustDialShare(share float64, acceptedCount int64, isOverloaded bool) float64 {
 	factor := 2.0
 	if isOverloaded {
-		factor = min(float64(FilterInterval)/float64(overloadCostFactor*b.cost)/float64(acceptedCount), maxDialShareFactor)
+		factor = min(b.computeAcceptHeadroom(acceptedCount), maxDialShareFactor)
 	}
 	return min(max(share*factor, minDialShare), 1)
+}
+
+// AdjustCongestedDialShare is AdjustDialShare for a network whose delay is congestion times its target. Handshakes get the
+// capacity that requests leave. The share grows slowly beyond the limit on accepts, because the dropped dials are repeated.
+func (b *AcceptBudget) AdjustCongestedDialShare(share float64, acceptedCount int64, congestion float64) float64 {
+	headroom := b.computeAcceptHeadroom(acceptedCount)
+	factor := min(max(headroom, maxDialShareFactor), 2)
+	if congestion > 1 {
+		factor = min(max(1/(2*congestion), minDialShareFactor, minCongestedAcceptShare*headroom), maxDialShareFactor)
+	}
+	return min(max(share*factor, minDialShare), 1)
+}
+
+// computeAcceptHeadroom divides the accepts that an overloaded server allows in a FilterInterval by acceptedCount, which may be 0.
+func (b *AcceptBudget) computeAcceptHeadroom(acceptedCount int64) float64 {
+	return float64(FilterInterval) / float64(overloadCostFactor*b.cost) / float64(acceptedCount)
 }

@@ -33,14 +33,17 @@ func (c *Credit) GetReturnTime() time.Time { return c.returnsAt }
 // group is the state of flows that overload the node.
 type group struct {
 	createdAt, excessAt time.Time
-	hasExcess           bool // Since the last returnCredits.
+	hasExcess           bool // Since the last ReturnCredits.
 	suspended           []*Credit
 	pressure            float64       // A credit is suspended each time that it reaches 1.
 	meanTurn            time.Duration // For which connections could send before a suspension.
 	returnCount         float64       // Of the last window.
+	onsetRate           float64       // Requests per second that the node served at createdAt.
 }
 
-func newGroup(now time.Time) *group { return &group{createdAt: now, excessAt: now, hasExcess: true} }
+func newGroup(now time.Time, rate float64) *group {
+	return &group{createdAt: now, excessAt: now, hasExcess: true, onsetRate: rate}
+}
 
 func (g *group) recordExcess(now time.Time) { g.excessAt, g.hasExcess, g.pressure = now, true, 0 }
 
@@ -64,6 +67,9 @@ func (p *Policy) SuspendCredit(credit *Credit, flow uint64, now time.Time) {
 	turn := max(min(now.Sub(credit.returnsAt), now.Sub(g.createdAt)), time.Millisecond)
 	g.meanTurn += (turn - g.meanTurn) / time.Duration(min(len(g.suspended), requestsPerTurn*requestsPerTurn))
 	duration := p.EstimateDuration(requestsPerTurn * float64(len(g.suspended)) * float64(turn) / float64(g.meanTurn))
+	if p.congestion.isCongested() {
+		duration = max(duration, minCongestionSuspension+rand.N(minCongestionSuspension))
+	}
 	if duration > MaxSuspension {
 		duration = MaxSuspension - rand.N(MaxSuspension/2) // They must not end together.
 	}
@@ -74,15 +80,15 @@ func (p *Policy) SuspendCredit(credit *Credit, flow uint64, now time.Time) {
 // the connections. It calls ReturnCredits once per WindowDuration while IsOverloaded.
 func (p *Policy) ReturnCredits(now time.Time) (returned []*Credit) {
 	if p.commonGroup != nil {
-		returned = p.commonGroup.returnCredits(returned, now, p.getCommonLength() < minTargetLength/2)
+		returned = p.returnGroupCredits(returned, p.commonGroup, now, p.getCommonLength())
 	}
 	for flow, hot := range p.hotGroups {
-		returned = hot.returnCredits(returned, now, p.queue.GetFlowLength(flow) < minTargetLength/2)
+		returned = p.returnGroupCredits(returned, hot, now, p.queue.GetFlowLength(flow))
 	}
 	return returned
 }
 
-func (g *group) returnCredits(returned []*Credit, now time.Time, isQueueShort bool) []*Credit {
+func (p *Policy) returnGroupCredits(returned []*Credit, g *group, now time.Time, queueLength int) []*Credit {
 	g.suspended = slices.DeleteFunc(g.suspended, func(credit *Credit) bool {
 		if credit.group == g && !now.Before(credit.returnsAt) {
 			credit.group = nil
@@ -93,10 +99,10 @@ func (g *group) returnCredits(returned []*Credit, now time.Time, isQueueShort bo
 	case g.hasExcess:
 		g.hasExcess, g.returnCount = false, g.returnCount/2 // One burst during a recovery must not restart it.
 		return returned
-	case !isQueueShort:
+	case queueLength >= minTargetLength/2 || p.getReducibleCongestion(g) > 0.5:
 		return returned
 	}
-	g.returnCount = max(g.returnCount*returnGrowth, 1+firstReturnShare*float64(len(g.suspended)))
+	g.returnCount = max(p.limitReturnCount(g, g.returnCount*returnGrowth, now), 1+firstReturnShare*float64(len(g.suspended)))
 	count := int(min(g.returnCount, float64(len(g.suspended))))
 	slices.SortFunc(g.suspended, func(a, b *Credit) int { return a.returnsAt.Compare(b.returnsAt) })
 	for _, credit := range g.suspended[:count] {

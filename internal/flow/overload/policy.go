@@ -67,6 +67,7 @@ type Decision struct {
 type Policy struct {
 	queue       Queue
 	detector    detector
+	congestion  congestionMeter
 	arrivals    arrivalCounter
 	hotGroups   map[uint64]*group // By flow.
 	commonGroup *group            // Nil unless the remaining flows overload the node together.
@@ -78,6 +79,7 @@ type Policy struct {
 
 	meanDelay   time.Duration
 	serviceRate float64 // Requests per second, as last measured under a backlog.
+	recentRate  float64 // The same, with or without a backlog.
 	limitedAt   time.Time
 }
 
@@ -91,7 +93,9 @@ func (p *Policy) IsOverloaded() bool { return p.commonGroup != nil || len(p.hotG
 
 // NeedsArrivals reports whether RecordInput and DecideRequest must see every request. Otherwise they admit all whose input
 // is not late.
-func (p *Policy) NeedsArrivals() bool { return p.IsOverloaded() || p.detector.isSuspecting() }
+func (p *Policy) NeedsArrivals() bool {
+	return p.IsOverloaded() || p.detector.isSuspecting() || p.congestion.isCongested()
+}
 
 // HasLimitedSince reports whether a first attempt was refused, or a credit suspended, at or after start.
 func (p *Policy) HasLimitedSince(start time.Time) bool {
@@ -133,17 +137,20 @@ func (p *Policy) ObserveQueue(now time.Time) bool {
 	if elapsed < WindowDuration {
 		return false
 	}
-	if rate := float64(p.endCount) / elapsed.Seconds(); rate > p.serviceRate || (p.queue.GetLength() > 0 || p.detector.isInputLate) && p.endCount > 0 {
-		p.serviceRate += (rate - p.serviceRate) * min(float64(elapsed)/float64(rateTimeConstant), 0.5)
+	rate, weight := float64(p.endCount)/elapsed.Seconds(), min(float64(elapsed)/float64(rateTimeConstant), 0.5)
+	if rate > p.serviceRate || (p.queue.GetLength() > 0 || p.detector.isInputLate) && p.endCount > 0 {
+		p.serviceRate += (rate - p.serviceRate) * weight
 	}
+	p.recentRate += (rate - p.recentRate) * weight
+	p.congestion.updateDelay(now)
 	backlogLength := max(refusalFactor*p.getTargetLength(false), minBacklogLength)
-	isStanding := p.detector.endWindow(elapsed, p.getCommonLength(), backlogLength, p.startCount > 0)
+	isStanding := p.detector.endWindow(elapsed, p.getCommonLength(), backlogLength, p.startCount > 0) || p.congestion.isStanding(now)
 	p.removeRecoveredGroups(now)
 	if isStanding || p.commonGroup != nil {
 		if p.addHotGroups(now) && p.getCommonLength() <= backlogLength {
-			p.detector = detector{} // The dominant flows explain the backlog.
+			p.detector, p.congestion.clearAt = detector{}, now // The dominant flows explain the backlog.
 		} else if p.commonGroup == nil {
-			p.commonGroup = newGroup(now)
+			p.commonGroup = newGroup(now, p.recentRate)
 		}
 	}
 	if !p.NeedsArrivals() {
@@ -171,7 +178,7 @@ func (p *Policy) addHotGroups(now time.Time) (hasAdded bool) {
 		if !isFound {
 			break
 		}
-		p.hotGroups[flow], hasAdded = newGroup(now), true
+		p.hotGroups[flow], hasAdded = newGroup(now, p.recentRate), true
 	}
 	return hasAdded
 }
@@ -213,15 +220,25 @@ func (p *Policy) DecideRequest(request *Request) (outcome Decision) {
 	}
 	aheadCount, targetLength := min((flowLength+1)*p.queue.GetFlowCount(), length), p.getTargetLength(request.MayWaitLong)
 	isLate := request.InputWait >= LateInputWait && (!request.MayWaitLong || request.InputWait >= LongTargetDelay)
+	congestion := p.getReducibleCongestion(limited)
+	if p.congestion.isCongested() { // The meter accounts for the wait in the network.
+		isLate = isLate && request.InputWait-request.NetworkWait >= LateInputWait
+	}
 	switch {
 	case request.IsRetry:
-		return Decision{IsRefused: isLate || aheadCount > targetLength/2}
+		return Decision{IsRefused: isLate || congestion > 1 || aheadCount > targetLength/2}
+	case congestion > 0 && p.congestion.delay >= maxNetworkDelay:
+		outcome.IsRefused = true
 	case isLate:
 		// A refusal reaches the caller sooner and costs fewer packets than an answer, so the queue stays short. A backlog in
 		// the network stack also delays the packets of peers, so nothing would be served in time.
 		outcome.IsRefused = aheadCount > targetLength/2 || p.detector.isInputLate && request.NetworkWait >= LateInputWait
 	case aheadCount > refusalFactor*targetLength:
 		outcome.IsRefused = true
+	case congestion > 1:
+		if limited.pressure += max(congestion-1, float64(aheadCount-targetLength)/float64(targetLength)); limited.pressure < 1 {
+			return outcome
+		}
 	case aheadCount <= targetLength || length < p.startLength: // A queue that is shrinking needs no further suspension.
 		return outcome
 	default:

@@ -56,6 +56,8 @@ type Controller struct {
 	isFiltering   atomic.Bool
 	isLimiting    atomic.Bool
 	isSaturated   atomic.Bool
+	wasSaturated  atomic.Bool // Within saturationMemory.
+	mayCongest    atomic.Bool // wasSaturated, and with enough connections for samples of the transit delay.
 	externalCount atomic.Int64
 
 	mutex                   sync.Mutex
@@ -63,6 +65,7 @@ type Controller struct {
 	statistics              [ClassCount]ClassStatistics
 	probe                   pollProbe
 	round                   overload.Round
+	saturatedAt, sampledAt  time.Time
 	refusedAt               time.Time
 	hasCreditTimer          bool
 	reads, externalRefusals delaySchedule
@@ -127,6 +130,9 @@ func respondClosed(call *rpc.Call) {
 
 // FilterCall implements rpc.Gate.
 func (c *Controller) FilterCall(preview *rpc.Preview) rpc.Verdict {
+	if preview.IsTransitSample && c.wasSaturated.Load() && !c.isDisabled {
+		c.recordTransit(preview)
+	}
 	inputWait := preview.ReadyWait
 	if c.isSaturated.Load() { // Otherwise a longer transit is due to the caller's network.
 		inputWait = max(inputWait, min(preview.TransitDelay, maxTransitDelay))

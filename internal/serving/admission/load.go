@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/reelhouse/reelstore/internal/flow/overload"
+	"github.com/reelhouse/reelstore/internal/transport/rpc"
+	"github.com/reelhouse/reelstore/internal/transport/wire"
 )
 
 const (
@@ -13,7 +15,9 @@ const (
 	loadLifetime = 4 * overload.WindowDuration
 	// From saturatedUtilization on, packets queue in the network stack, where only their transit time shows them.
 	saturatedUtilization = 0.85
-	fullLoadDelay        = 15 * time.Millisecond
+	// saturationMemory bridges the samples that fall below that under a steady overload.
+	saturationMemory = time.Second
+	fullLoadDelay    = 15 * time.Millisecond
 )
 
 // loadGauge publishes the load for readers that do not take the Controller's mutex.
@@ -33,7 +37,41 @@ func (g *loadGauge) publishLoad(now time.Time, meanDelay time.Duration, isRefusi
 
 // SetUtilization tells the Controller how busy the node's processors are, from 0 to 1.
 func (c *Controller) SetUtilization(utilization float64) {
-	c.isSaturated.Store(utilization > saturatedUtilization)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isSaturated.Store(utilization > saturatedUtilization); c.isSaturated.Load() {
+		c.saturatedAt = time.Now()
+	}
+	c.wasSaturated.Store(time.Since(c.saturatedAt) < saturationMemory)
+	c.mayCongest.Store(time.Since(c.sampledAt) < saturationMemory && c.wasSaturated.Load())
+}
+
+// recordTransit omits the waits inside this process, which the queue's policy already limits.
+func (c *Controller) recordTransit(preview *rpc.Preview) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queues[ClassNew]
+	c.sampledAt = preview.ReceivedAt
+	queue.policy.RecordTransit(preview.ReceivedAt, preview.TransitDelay-preview.ReadyWait, preview.IsPeer)
+	c.observeQueue(queue, preview.ReceivedAt)
+}
+
+// GetCongestion returns the delay in the node's network stack as a multiple of overload.TargetNetworkDelay.
+func (c *Controller) GetCongestion() float64 {
+	if !c.wasSaturated.Load() {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queue := c.queues[ClassNew]
+	c.observeQueue(queue, time.Now())
+	return queue.policy.GetCongestion()
+}
+
+// ShouldDelayHedges reports whether requests queue, or are about to do so in the network. Clients must learn of that
+// beforehand: once answers are late, their pings and dials double the packets within one round trip.
+func (c *Controller) ShouldDelayHedges() bool {
+	return c.mayCongest.Load() || c.GetLoad() >= wire.MinQueueingLoad
 }
 
 // GetLoad returns 255 while requests are refused. Otherwise it returns 0 to 254 in proportion to the square root of

@@ -19,9 +19,9 @@ const (
 	minLimitedConnections = 1500
 )
 
-// acceptPacer limits new connections while the server refuses requests. Clients dial when answers are late, and even a
-// refused handshake costs about eight packets. So the kernel drops the first packet of most dials, but of none that
-// DialPriorityTCP has marked.
+// acceptPacer limits new connections while the server refuses requests or its network is congested. Clients dial when
+// answers are late, and even a refused handshake costs about eight packets. So the kernel drops the first packet of most
+// dials, but of none that DialPriorityTCP has marked.
 type acceptPacer struct {
 	listener      net.Listener
 	server        *Server
@@ -37,11 +37,20 @@ func (s *Server) shouldLimitAccepts() bool {
 	return s.options.ShouldLimitAccepts != nil && s.options.ShouldLimitAccepts() && s.connections.getCount() >= minLimitedConnections
 }
 
+func (s *Server) getCongestion() float64 {
+	if s.options.GetCongestion == nil {
+		return 0
+	}
+	return s.options.GetCongestion()
+}
+
+func (s *Server) shouldFilterDials() bool { return s.shouldLimitAccepts() || s.getCongestion() > 1 }
+
 // waitForTurn precedes each accept.
 func (p *acceptPacer) waitForTurn(ctx context.Context) {
 	runtime.Gosched() // Otherwise thousands of runnable handshakes delay the established connections by seconds.
 	p.acceptedCount.Add(1)
-	if p.server.shouldLimitAccepts() && !p.isLimiting.Swap(true) {
+	if p.server.shouldFilterDials() && !p.isLimiting.Swap(true) {
 		go p.filterDials(ctx)
 	}
 	if !p.server.hasDialFilter.Load() && p.server.options.EventLoop.hasClientBacklog() {
@@ -71,22 +80,34 @@ func isClosedByCaller(conn net.Conn) bool {
 	return err == nil && rawio.IsClosed(raw)
 }
 
-// filterDials applies the budget's share of the dials until the overload has ended. It returns at
+// filterDials applies the budget's share of the dials until the overload or the congestion has ended. It returns at
 // once if the listener takes no filter; the limit on handshakes still applies then.
 func (p *acceptPacer) filterDials(ctx context.Context) {
+	s := p.server
 	defer p.isLimiting.Store(false)
-	defer p.server.hasDialFilter.Store(false)
+	defer s.hasDialFilter.Store(false)
 	defer func() { _ = setDialShare(p.listener, 1) }() // It fails only if there is no filter.
-	for share := handshake.InitialDialShare; (share < 1 || p.server.shouldLimitAccepts()) && setDialShare(p.listener, share) == nil; {
-		if !p.server.hasDialFilter.Load() {
+	for share := handshake.InitialCongestedDialShare; share < 1 || s.shouldFilterDials(); {
+		isOnset := !s.hasDialFilter.Load() && s.shouldLimitAccepts()
+		if isOnset {
+			share = min(share, handshake.InitialDialShare)
+		}
+		if setDialShare(p.listener, share) != nil {
+			return
+		}
+		if isOnset {
 			discardBacklog(p.listener)
-			p.server.hasDialFilter.Store(true)
+			s.hasDialFilter.Store(true)
 		}
 		p.acceptedCount.Store(0)
 		if clock.Sleep(ctx, handshake.FilterInterval) != nil {
 			return
 		}
-		share = p.server.budget.AdjustDialShare(share, p.acceptedCount.Load(), p.server.options.ShouldLimitAccepts())
+		if congestion := s.getCongestion(); congestion > 1 || !s.hasDialFilter.Load() {
+			share = s.budget.AdjustCongestedDialShare(share, p.acceptedCount.Load(), congestion)
+		} else {
+			share = s.budget.AdjustDialShare(share, p.acceptedCount.Load(), s.options.ShouldLimitAccepts())
+		}
 	}
 }
 

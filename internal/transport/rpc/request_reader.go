@@ -31,6 +31,7 @@ type requestReader struct {
 	pooledPayload *[]byte // Backs the payload that is being read, unless nil.
 	estimator     backlogEstimator
 	transit       transitEstimator
+	sampledAt     timestamp // See takeTransitSample.
 	preview       Preview
 	pausedUntil   timestamp // The pause begins when the backlog is consumed.
 	pauseTimer    *time.Timer
@@ -189,6 +190,9 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 		if c.resumeCount.Load() != r.resumeCount {
 			c.Resume()
 		}
+	} else if verdict.IsRedundant {
+		c.answeredAt.store(receivedAt)
+		return dispositionDiscard, nil
 	} else if verdict.MayClose && r.server.hasDialFilter.Load() {
 		r.server.evictionCount.Add(1)
 		resetOnClose(r.socket.raw)
@@ -242,6 +246,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 }
 
 func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timestamp, backlog time.Duration) Verdict {
+	isSample := r.takeTransitSample(now)
 	delay := r.transit.measureDelay(p.sentAt, now)
 	if counters := r.socket.counters; counters != nil && !r.session.isBulk {
 		counters.ReceiveDelays.Record(delay)
@@ -250,18 +255,19 @@ func (r *requestReader) filterRequest(p *prefix, headerPrefix []byte, now timest
 		return Verdict{}
 	}
 	r.preview = Preview{
-		Method:       p.method,
-		HeaderPrefix: headerPrefix,
-		Timeout:      p.timeout,
-		Size:         p.getPayloadSize(),
-		IsBulk:       r.session.isBulk,
-		IsPeer:       r.session.principal.IsPeer,
-		IsRetry:      p.isRetry,
-		ReceivedAt:   epoch.Add(now),
-		Backlog:      backlog,
-		TransitDelay: delay - backlog,
-		Connection:   r.connection,
-		GateState:    r.preview.GateState,
+		Method:          p.method,
+		HeaderPrefix:    headerPrefix,
+		Timeout:         p.timeout,
+		Size:            p.getPayloadSize(),
+		IsBulk:          r.session.isBulk,
+		IsPeer:          r.session.principal.IsPeer,
+		IsRetry:         p.isRetry,
+		ReceivedAt:      epoch.Add(now),
+		Backlog:         backlog,
+		TransitDelay:    delay - backlog,
+		IsTransitSample: isSample,
+		Connection:      r.connection,
+		GateState:       r.preview.GateState,
 	}
 	if receiver := r.connection.receiver; receiver.loop != nil {
 		r.preview.ReadyWait = max(now-receiver.scheduledAt, 0)

@@ -63,6 +63,9 @@ type ServerOptions struct {
 	GetLoad func() uint8
 	// ShouldLimitAccepts reports an overload under which the server accepts few connections. It may be nil.
 	ShouldLimitAccepts func() bool
+	// GetCongestion returns the delay in the machine's network stack as a multiple of its target. Above 1, the server
+	// filters dials. It may be nil.
+	GetCongestion func() float64
 	// MaxBufferedBytes bounds the memory that slow connections hold: two thirds of it for responses that wait for the
 	// kernel, a third for client requests that are partly received, and a further quarter for such chunks. Default 192 MiB.
 	MaxBufferedBytes int64
@@ -103,7 +106,8 @@ type Server struct {
 	memoryPressure  chan struct{}
 	usedCredentials sync.Map // Has a key for each clientCredential that has connected and is not revoked.
 	logLimiter      rate.Sometimes
-	hasDialFilter   atomic.Bool
+	hasDialFilter   atomic.Bool // Set only during an overload that ShouldLimitAccepts reports.
+	isSampling      atomic.Bool // See minSampledConnections.
 
 	lentBufferCount                                         atomic.Int32
 	queuedBytes                                             atomic.Int64

@@ -43,6 +43,7 @@ func (s *Server) runSweeper() {
 }
 
 func (s *Server) sweepConnections() {
+	s.isSampling.Store(s.connections.getCount() >= minSampledConnections)
 	now := getTimestamp()
 	s.visitSessions(func(connection *serverConnection, session *session) {
 		if err := connection.checkTimeouts(session, now); err != nil {

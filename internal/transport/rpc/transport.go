@@ -161,7 +161,9 @@ type Preview struct {
 	ReadyWait    time.Duration // How long the connection waited behind others for an EventLoop to read it.
 	// TransitDelay is how much longer than usual the request took to arrive, ReadyWait included and Backlog not.
 	TransitDelay time.Duration
-	Connection   Resumer
+	// IsTransitSample marks a few requests of each connection, whose delays together show the state of this machine's network.
+	IsTransitSample bool
+	Connection      Resumer
 	// GateState belongs to the Gate. What it stores here is in the next Preview of the same connection.
 	GateState any
 }
@@ -176,6 +178,8 @@ type Resumer interface {
 type Verdict struct {
 	Refusal  []byte // If not nil, the payload is discarded and this is the response header.
 	IsSilent bool   // Refusal is not sent, and the call times out.
+	// IsRedundant drops the request. The answer to another one takes the place of its answer and of a heartbeat.
+	IsRedundant bool
 	// IsAdmitted serves the request nevertheless. The throttle then goes with its response.
 	IsAdmitted bool
 	// Delay postpones Refusal, and so the retry that it provokes.
