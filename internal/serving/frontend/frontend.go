@@ -32,8 +32,11 @@ type Options struct {
 	AuditLog    *audit.Log // May be nil.
 	// Dispatcher forwards requests. New installs the read cache in it, so that the S3 gateway uses the cache too.
 	Dispatcher *dispatch.Dispatcher
-	Admission  interface{ GetLoad() uint8 }
-	IsCrowded  func() bool // See wire.Hints.
+	Admission  interface {
+		GetLoad() uint8
+		ShouldDelayHedges() bool
+	}
+	IsCrowded func() bool // See wire.Hints.
 	// Meter counts each client request once: a read on the node whose cache takes it, and any other on its source. It may be nil.
 	Meter *keysample.Meter
 	// Health holds the node's measurements of its peers.

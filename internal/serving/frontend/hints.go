@@ -53,7 +53,7 @@ func (f *Frontend) createHints(config *routing.Config, isForwarded bool) *wire.H
 	if f.slowReports.isNodeSlow.Load() {
 		hints.Unreachable |= routing.NewSet(ownIndex) | routing.NewSet(wire.SenderIndex)
 	}
-	hints.IsHedgeForbidden = hints.IsHedgeForbidden || f.options.Admission.GetLoad() >= wire.MinQueueingLoad
+	hints.IsHedgeForbidden = hints.IsHedgeForbidden || f.options.Admission.ShouldDelayHedges()
 	hints.IsCrowded = hints.IsCrowded || f.options.IsCrowded()
 	hints.MayConnect = isForwarded && !hints.IsCrowded && config.Interval.IsWhole()
 	if sample := f.balancer.SampleCacheNodes(config.PartitionID); len(sample) > 0 {
