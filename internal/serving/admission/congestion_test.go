@@ -53,21 +53,6 @@ func TestCongestedNetworkThrottlesConnectionsBeforeTheirInputIsLate(t *testing.T
 	}
 }
 
-func TestOnlyACongestedNodeOmitsThePingThatFollowsARequest(t *testing.T) {
-	for peerDelay, isExpected := range map[time.Duration]bool{0: false, time.Second: true} {
-		bubble.Run(t, func(t *testing.T) {
-			controller, _ := newBottleneckController(t, serviceTime, false)
-			offerDelayedRequests(controller, 1, time.Second, peerDelay)
-			connection, ping := &testConnection{controller: controller}, rpc.Preview{Method: wire.MethodPing}
-			require.Zero(t, connection.filterRequest(ping))
-			connection.filterRequest(previewGet(1, false))
-			require.Equal(t, rpc.Verdict{IsRedundant: isExpected}, connection.filterRequest(ping))
-			time.Sleep(maxRedundantPingGap)
-			require.Zero(t, connection.filterRequest(ping))
-		})
-	}
-}
-
 func TestSaturatedNodeWithManyConnectionsDelaysHedges(t *testing.T) {
 	bubble.Run(t, func(t *testing.T) {
 		controller, _ := newBottleneckController(t, serviceTime, false)

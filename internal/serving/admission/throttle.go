@@ -25,9 +25,6 @@ const (
 	retryThrottle = time.Second
 	// refusalDelay is about how long a refusal waits if it would provoke another retry.
 	refusalDelay = 1200 * time.Millisecond
-	// In a congested network, a ping that follows a request within maxRedundantPingGap gets no answer of its own. With two
-	// segments in flight, TCP would also repeat one after only two round trips.
-	maxRedundantPingGap = 150 * time.Millisecond
 	// Each delayed refusal costs a timer and a packet, so beyond maxDelayedRefusals per throttle retries get no answer.
 	maxDelayedRefusals = 4
 )
@@ -45,7 +42,6 @@ type connectionThrottle struct {
 	lateCount       int
 	violatedAt      time.Time
 	pausedUntil     time.Time
-	requestedAt     time.Time // Of the last request of ClassNew.
 }
 
 // coversRequest reports whether a request of the flow with key was sent before the throttle ended. That includes the backlog
@@ -93,11 +89,6 @@ func (c *Controller) filterRequest(preview *rpc.Preview, request *arrival) rpc.V
 		throttle = &connectionThrottle{connection: preview.Connection}
 		throttle.credit.Owner = throttle
 		preview.GateState = throttle
-	}
-	if request.class == ClassNew {
-		throttle.requestedAt = now
-	} else if preview.Method == wire.MethodPing && now.Sub(throttle.requestedAt) < maxRedundantPingGap && c.queues[ClassNew].policy.GetCongestion() > 1 {
-		return rpc.Verdict{IsRedundant: true}
 	}
 	if request.class == ClassNew && throttle.coversRequest(request.Flow, sentAt) {
 		if throttle.isEarly && sentAt.Before(throttle.beganAt) && !throttle.isViolated(now) && !c.decideRequest(request).IsRefused {

@@ -36,25 +36,6 @@ func TestTransitSamplesNeedManyConnectionsAndAreSpaced(t *testing.T) {
 	require.Zero(t, countSamples(newReader(false, true), time.Second), "a bulk connection")
 }
 
-func TestRedundantRequestGetsNoAnswerAndAwaitsNoHeartbeat(t *testing.T) {
-	t.Parallel()
-	dropped := make(chan *serverConnection, 1)
-	server := startServer(t, ServerOptions{Handler: gatedHandler{echoCall, func(preview *Preview) Verdict {
-		if connection, _ := preview.Connection.(*serverConnection); string(preview.HeaderPrefix) == "redundant" {
-			dropped <- connection
-			return Verdict{IsRedundant: true}
-		}
-		return Verdict{}
-	}}})
-	pool := server.newPool(t, PoolOptions{SilenceTimeout: longTimeout})
-	require.NoError(t, sendPing(pool, server.address))
-	results := startCall(pool, server.address, Request{Header: []byte("redundant")})
-	connection := <-dropped
-	waitUntil(t, "the input counts as answered", func() bool { return connection.answeredAt.load() >= connection.requestedAt.load() })
-	require.NoError(t, sendPing(pool, server.address))
-	require.Empty(t, results)
-}
-
 func TestCongestionFiltersDialsUntilItEnds(t *testing.T) {
 	t.Parallel()
 	var congestion atomic.Int32

@@ -190,9 +190,6 @@ func (r *requestReader) decideDisposition(p *prefix) (disposition, error) {
 		if c.resumeCount.Load() != r.resumeCount {
 			c.Resume()
 		}
-	} else if verdict.IsRedundant {
-		c.answeredAt.store(receivedAt)
-		return dispositionDiscard, nil
 	} else if verdict.MayClose && r.server.hasDialFilter.Load() {
 		r.server.evictionCount.Add(1)
 		resetOnClose(r.socket.raw)

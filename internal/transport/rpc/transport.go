@@ -178,8 +178,6 @@ type Resumer interface {
 type Verdict struct {
 	Refusal  []byte // If not nil, the payload is discarded and this is the response header.
 	IsSilent bool   // Refusal is not sent, and the call times out.
-	// IsRedundant drops the request. The answer to another one takes the place of its answer and of a heartbeat.
-	IsRedundant bool
 	// IsAdmitted serves the request nevertheless. The throttle then goes with its response.
 	IsAdmitted bool
 	// Delay postpones Refusal, and so the retry that it provokes.
