@@ -1,6 +1,6 @@
 # goodput falls to zero just above the capacity, where packets are expensive
 
-**Open.** An independent test found it. [`overload/goodput-collapses-above-capacity`](../../test/knownissues/testdata/overload/goodput-collapses-above-capacity/run) shows it, as an expected failure of `TestScripts`. [Earlier fixes](clients-overload-their-own-link.md) have failed; the one below is a suggestion.
+An independent test of fbce5825 found it. The script is `overload/goodput-collapses-above-capacity`.
 
 **Kind:** outage.
 
@@ -16,4 +16,6 @@
 
 **Cause:** as in `journal/measurements/credits-and-rounds.md`. The backlog forms in the network, before admission sees a queue. A phone whose answer is late hedges and dials (`internal/access/dispatch/dial_budget.go:29`), and a handshake costs several requests' packets. The accept filter (`internal/transport/rpc/accept_pacer.go:36`) acts only after a packet has been paid for. Once the backlog exceeds TCP's retransmission timeout and then the request timeout, no packet is useful.
 
-**Fix (untested):** throttle by the transit delay of requests, while replies still arrive in time. Let a phone dial only if its node's heartbeats stop, and not when they are late, and make each timeout lower the phone's own request rate.
+**Fix:** a saturated node measures the transit delay that its clients and peers share. Above 30 ms it filters dials and throttles connections, and above 60 ms it refuses requests. [The design](../designs/network-congestion.md) has the alternatives and the costs. With unchanged clients, the script kept 100, 107 and 69% of the capacity.
+
+**Tests:** `congestion_test.go` in `internal/flow/overload` and `internal/serving/admission`, `TestDialShareFollowsTheCongestion` and `TestCongestionFiltersDialsUntilItEnds`.

@@ -1,6 +1,6 @@
 # The death of one of three nodes at 65% load takes the goodput to zero
 
-**Open.** An independent test found it. [`overload/node-death-collapses-survivors`](../../test/knownissues/testdata/overload/node-death-collapses-survivors/run) shows it, as an expected failure of `TestScripts`. No fix has been tried; the one below is a suggestion.
+An independent test of fbce5825 found it. The script is `overload/node-death-collapses-survivors`.
 
 **Kind:** outage.
 
@@ -16,4 +16,6 @@
 
 **Cause:** every phone that used the dead node dials at its next request, outside any budget (`internal/access/dispatch/dial_budget.go:35`). Those handshakes take the survivors' spare capacity. Answers are then late, so the other phones hedge and dial too, and [the same loop](goodput-collapses-above-capacity.md) sustains itself below the capacity.
 
-**Fix (untested):** as for [the collapse above the capacity](goodput-collapses-above-capacity.md). A phone that has another open connection should use it, instead of dialing, for some randomized time after it has lost one.
+**Fix:** a node whose network is congested drops most dials in the kernel, and lets handshakes have the capacity that requests leave. [The design](../designs/network-congestion.md) has the costs. With unchanged clients, 84 to 100% of the requests succeeded in the first 10 s, and 98 to 100% in the next 15 s, in three runs.
+
+**Tests:** `TestDialShareFollowsTheCongestion` and `TestCongestionFiltersDialsUntilItEnds`.
