@@ -53,6 +53,9 @@ const (
 	forbiddenHedgeDelay = 45 * time.Millisecond
 	// congestedHedgeDelay replaces it while the bucket's window limits the requests, which a hedge would bypass.
 	congestedHedgeDelay = 200 * time.Millisecond
+	// preemptingHedgeDelay replaces it for a write while another source is reported silent. The hedge waits for the same two
+	// sources, and preempts the first ballot. A mere hint does not suffice, since it may come from a node that loses packets.
+	preemptingHedgeDelay = 250 * time.Millisecond
 	// refusedHedgeDelay applies after a refusal for overload. It exceeds the time for which the next refusal is delayed.
 	refusedHedgeDelay = 2 * time.Second
 	// A hedge timer that fires more than maxTimerLateness late shows that this process was stalled.
@@ -121,7 +124,9 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 		o.scheduleAttempt(now.Add(clock.AddJitter(refusedHedgeDelay)), true)
 	case o.partition != nil && o.partition.window.isCongested.Load():
 		o.scheduleAttempt(now.Add(delay+clock.AddJitter(congestedHedgeDelay)), true)
-	case (!sent.server.hedgeForbiddenUntil.isBefore(now) || o.isNeededForQuorum(sent, now)) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
+	case o.call.mayStore() && o.isNeededForQuorum(sent, (*server).isReportedSilent, now) && !o.dispatcher.options.IsBackoffDisabled:
+		o.scheduleAttempt(now.Add(delay+clock.AddJitter(preemptingHedgeDelay)), true)
+	case (!sent.server.hedgeForbiddenUntil.isBefore(now) || o.isNeededForQuorum(sent, (*server).isHintedUnreachable, now)) && !o.dispatcher.options.IsBackoffDisabled && !o.isHot():
 		o.scheduleAttempt(now.Add(delay+clock.AddJitter(forbiddenHedgeDelay)), true)
 	case o.isFreeRetryUsed:
 		if !sent.isConnected {
@@ -139,13 +144,13 @@ func (o *operation) scheduleHedge(sent candidate, now time.Time) {
 
 // isNeededForQuorum reports whether sent is a source without which the reachable ones have no quorum. The node that
 // gets a hedge must then wait for it too, and adds to its load.
-func (o *operation) isNeededForQuorum(sent candidate, now time.Time) bool {
+func (o *operation) isNeededForQuorum(sent candidate, isUnreachable func(*server, time.Time) bool, now time.Time) bool {
 	if sent.isForwarded || !sent.isConnected || o.route == nil || o.call.isBulk {
 		return false
 	}
 	var reachable, others routing.Set
 	for index, source := range o.route.servers {
-		if !source.isHintedUnreachable(now) {
+		if !isUnreachable(source, now) {
 			if reachable |= routing.NewSet(index); source != sent.server {
 				others |= routing.NewSet(index)
 			}
