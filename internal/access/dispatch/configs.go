@@ -85,6 +85,9 @@ func (d *Dispatcher) createRoute(partition *partitionState, config *routing.Conf
 	created := &route{config: config, servers: make([]*server, len(config.Sources)), partition: partition}
 	for index := range config.Sources {
 		created.servers[index] = d.getServer(config.Sources[index].Address)
+		if cell := config.Sources[index].Cell; cell != 0 {
+			created.servers[index].cell.Store(uint32(cell))
+		}
 	}
 	return created
 }

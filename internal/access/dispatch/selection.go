@@ -122,11 +122,11 @@ func (s *selection) considerSources() {
 		}
 	}
 	route, wallTime := s.operation.route, s.operation.dispatcher.options.Clock().UnixNano()
-	areShielded, thirdCopies := s.operation.areSourcesShielded(s.now), s.selectThirdCopies(wallTime)
+	areShielded, secondary := s.operation.areSourcesShielded(s.now), s.selectSecondarySources(wallTime)
 	for index := range route.config.Sources {
 		switch source := &route.config.Sources[index]; {
 		case areShielded && (!s.operation.avoidsDialing || !s.operation.dispatcher.options.Transport.IsConnected(source.Address)):
-		case source.IsWindowOpen(wallTime) && thirdCopies.Contains(index):
+		case source.IsWindowOpen(wallTime) && secondary.Contains(index):
 			s.considerServer(route.servers[index], baseCost+costThirdCopy, false)
 		case source.IsWindowOpen(wallTime):
 			s.considerServer(route.servers[index], baseCost, false)

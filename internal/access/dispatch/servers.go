@@ -51,6 +51,7 @@ type server struct {
 	unreachableUntil     atomicTime
 	reporter             atomic.Pointer[server] // The node that has last hinted that this one is unreachable.
 	reportedSilentAt     atomicTime             // When a cellmate has last found the node silent; see silent_nodes.go.
+	cell                 atomic.Uint32          // The routing.CellID in the last config that had one.
 	hedgeForbiddenUntil  atomicTime
 	crowdedUntil         atomicTime
 	avoidedUntil         atomicTime // A hedge overtook a request to this node, and the node has not answered since.
