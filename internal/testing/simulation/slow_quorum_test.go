@@ -11,12 +11,13 @@ import (
 	"github.com/reelhouse/reelstore/internal/tools/history"
 )
 
-// Every quorum includes a source whose fsync takes 1 to 2 s of virtual time. One fits into dispatch.DefaultTimeout, and three do not.
+// Every quorum includes a source whose fsync takes 1.4 s of virtual time. The write's own fsync and one in progress fit into
+// dispatch.DefaultTimeout, and three do not.
 func TestWriteSucceedsWithTwoSlowDisks(t *testing.T) {
-	const maxSyncLatency = 2 * time.Second
+	const syncLatency = 1400 * time.Millisecond
 	runScenario(t, func(s *scenario) {
 		for _, name := range []string{"b", "c"} {
-			s.getMachine(name).diskFaults.extraLatency.Store(int64(maxSyncLatency))
+			s.getMachine(name).diskFaults.syncLatency.Store(int64(syncLatency))
 		}
 		require.NoError(s.t, s.newClientVia(dispatch.DefaultTimeout, "a").writeObject(s.newBlindPut()))
 		require.NoError(s.t, s.newClientVia(time.Minute, "a").writeObject(s.newPut("control")), "write with a timeout of one minute")
