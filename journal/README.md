@@ -11,6 +11,7 @@ Each file records one decision.
 - [A new cluster ID after a forced recovery of the system bucket](designs/system-recovery-cluster-id.md)
 - [A new incarnation at every start, and its cost](designs/incarnations.md)
 - [A second site, and imports](designs/second-site.md)
+- [A server's defence against a congested network](designs/network-congestion.md)
 - [Abandoned commands, revocation and rights](designs/commands-and-rights.md)
 - [Accepted values in memory](designs/accepted-values-in-memory.md)
 - [Admission policy](designs/admission-policy.md)
@@ -66,6 +67,7 @@ Each file records one decision.
 - [The read confirmation](designs/read-confirmation.md)
 - [The redirect of a browser's overwrite](designs/browser-redirect.md)
 - [The server process: collector settings, the mark's location, console sessions](designs/server-process.md)
+- [The tail with two copies left](designs/two-copies.md)
 - [The write token](designs/write-token.md)
 - [Transport](designs/transport.md)
 - [Unreferenced chunks](designs/unreferenced-chunks.md)
@@ -94,6 +96,7 @@ These files record runs, profiles and test campaigns.
 - [Overload](measurements/overload.md)
 - [Pacing on real machines](measurements/pacing-on-real-machines.md)
 - [Packets and peers with cells](measurements/cell-traffic.md)
+- [Plain GETs, from `3f307f1` to `fbce5825`](measurements/plain-get-rate.md)
 - [Promise check](measurements/promise-check.md)
 - [Removing each rule against the known losses](measurements/rule-removal-known-losses.md)
 - [Removing each rule](measurements/rule-removal.md)
