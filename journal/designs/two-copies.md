@@ -1,7 +1,7 @@
 # The tail with two copies left
 
 **Problem.** On [450 servers](../measurements/full-size.md), the buckets beside a silent server had a read / write p99 of 117 / 334 ms, against 132 ms for the other writes of that minute.
-The goal was half of `fbce5825`'s tail. **It is missed.** On emulated machines the affected p99 fell to 0.9 / 0.75 of it, and the longest native stall to 0.56.
+The goal was half of `fbce5825`'s tail. **It is missed.** On emulated machines the affected p99 fell to 0.88 / 0.83 of it, and the longest native stall to 0.61 (medians).
 [docs/internals/load.md](../../docs/internals/load.md#slow-and-silent-nodes) has the rules. Nothing here ran on real machines, and no server was killed rather than paused.
 
 **Method.** `benchmarks/run-tunneled` now injects a workload's faults, and emulates steal: a real-time thread takes a node's CPU for exponentially distributed stalls of 15 ms on average.
@@ -40,7 +40,9 @@ The command above, alternating, on a 32-core VM. Read / write p99 and longest st
 
 | build | affected p99 | longest stall | p99 of the other buckets, all clients |
 |---|---|---|---|
-| `fbce5825` | 101 / 173; 90 / 155; 92 / 145 | 379; 315; 233 | 71 / 119; 64 / 101; 63 / 94 |
+| `fbce5825` | 97 / 173; 97 / 152; 91 / 151 | 325; 328; 299 | 67 / 104; 65 / 104; 65 / 96 |
+| **both changes** | 85 / 118; 90 / 143; 82 / 126 | 199; 285; 183 | 61 / 95; 63 / 99; 63 / 103 |
+| `fbce5825`, in an earlier series | 101 / 173; 90 / 155; 92 / 145 | 379; 315; 233 | 71 / 119; 64 / 101; 63 / 94 |
 | both changes, with late hedges after [any hint](#wrong-guesses) | 84 / 117; 81 / 116; 88 / 132 | 160; 178; 225 | 62 / 99; 62 / 98; 62 / 107 |
 
 Each change by itself, in `TestReportBusyHostLatencies`. The first case was patched to the steal of the 450 servers and 1.6 times the load in the victim's cell, at `-busy-rate 350`.
@@ -73,7 +75,7 @@ So shedding needs idle nodes, and gains nothing without them. With even cells on
 ## What stands in the way
 
 A request needs both survivors, so its tail is that of their stalls. With a steal of s in all, stalls of mean m, and a request that takes t without one, about s(1 + t/m) of the requests meet a stall,
-and the p99 is t + m ln(100 s (1 + t/m)), even on idle machines. For 14%, 15 ms and the measured medians of 11 and 23 ms, that is 59 / 77 ms. Half of `fbce5825`'s figures is about 46 / 77.
+and the p99 is t + m ln(100 s (1 + t/m)), even on idle machines. For 14%, 15 ms and the measured medians of 11 and 23 ms, that is 59 / 77 ms. Half of `fbce5825`'s figures is about 48 / 76.
 One run each on five nodes agrees: after the first second, the affected read p99 was 90 ms at 440 operations a second and node, and still 80 ms at 40.
 
 Only a third copy or a lease avoids such a stall. Fewer rounds for a write would at best approach the read's tail, and [the alternatives](one-fsync-writes.md) to the token round weaken a promise.
