@@ -101,6 +101,7 @@ type Dispatcher struct {
 	isProbingLink      atomic.Bool
 	changeWaitCount    atomic.Int32
 	rankSeed           maphash.Seed
+	voteLatency        voteLatency
 	readCache          atomic.Pointer[ReadCache]
 }
 

@@ -263,7 +263,7 @@ func (o *operation) sendAttempt(chosen candidate, now time.Time) {
 	// The callback outlives the operation if a hedge wins, so it must not retain the call and its body.
 	dispatcher, results, isInlinePut := o.dispatcher, o.results, o.link != nil && o.link.isInlinePut
 	budget, hedgeDelay := o.selectHedgeBudget(chosen), o.getHedgeDelay()
-	dispatcher.options.Transport.Send(attempt.Address, request, func(response rpc.Response, err error) {
+	o.sendRequest(chosen, request, func(response rpc.Response, err error) {
 		result := &attemptResult{candidate: chosen, configVersion: attempt.ConfigVersion, isRetry: isRetry, isHedge: isHedge, transportErr: err,
 			body: response.Body, buffer: response.Buffer}
 		dispatcher.recordLiveness(chosen.server, sent, response.IsLocal, err)
@@ -306,6 +306,7 @@ func (d *Dispatcher) recordLiveness(target *server, sent health.Request, isLocal
 // recordAnswer caches the config and the hints of an answer to a request that named the route served.
 func (d *Dispatcher) recordAnswer(served *route, result *attemptResult, now time.Time) {
 	status := result.status
+	result.server.voteOffer.recordStatus(status, now)
 	d.applySilenceReports(status.Hints, now.Add(-result.latency), now)
 	if status.Config != nil {
 		served = d.getRoute(status.Config)

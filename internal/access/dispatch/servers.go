@@ -61,6 +61,7 @@ type server struct {
 	demand               usageMeter // Of the requests that could have used a connection to this node, while there was none.
 	load                 atomic.Uint32
 	steal                stealHint
+	voteOffer            voteOffer
 	isListed             atomic.Bool // In Dispatcher.connections.
 }
 

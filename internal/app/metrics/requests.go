@@ -62,6 +62,7 @@ var clientMethods = [...]struct {
 	wire.MethodExport:     {"export", kindOther},
 	wire.MethodListRows:   {"list_rows", kindOther},
 	wire.MethodImport:     {"import", kindOther},
+	wire.MethodReadVote:   {"read_vote", kindOther},
 	wire.MethodChangeWait: {"change_wait", kindOther},
 
 	wire.MethodGetVersion:    {"get_version", kindRead},

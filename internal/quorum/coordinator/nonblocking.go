@@ -36,11 +36,8 @@ type StartedRead struct {
 func (c *Coordinator) StartReadInto(read *StartedRead, getBuffer func(size int) []byte, local *replica.Replica, config *routing.Config,
 	request *wire.GetRequest, handler ReadHandler,
 ) (isStarted bool) {
-	if !c.servesKey(config, request.Key) || checkReadRole(config, request.Key) != nil || local.FindAccepted(request.Key) != nil { // It is read before the entry (W5).
-		return false
-	}
-	stored, body, isRead := local.TryReadEntryInto(getBuffer, config.Version, request.Key, request.Range)
-	if !isRead || local.IsFenced(config.Version) || mayNeedImport(config, stored.Version) {
+	stored, body, isRead := c.readOwnCopy(getBuffer, local, config, request, false)
+	if !isRead {
 		return false
 	}
 	read.Reply.Entry, read.Body, read.handler = stored.Entry, body, handler

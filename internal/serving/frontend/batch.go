@@ -16,6 +16,9 @@ func (f *Frontend) serveGetBatch(ctx context.Context, call *rpc.Call, request *w
 	if !call.Principal.IsPeer {
 		return wire.Reply{}, wire.NewError(wire.CodeDenied, "method %d requires the cluster secret", call.Method)
 	}
+	if reply, isRead := f.readBatchWithVote(call, request, true); isRead {
+		return reply, nil
+	}
 	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err

@@ -53,6 +53,7 @@ type Frontend struct {
 	steal          stealGauge
 	openBlobs      openBlobTable
 
+	hasVoteVersion      atomic.Bool               // The cluster version has reached that of parallel reads.
 	plainBlobIDDeadline atomic.Pointer[time.Time] // See plainBlobIDTimeout.
 }
 
@@ -77,6 +78,8 @@ func (f *Frontend) Register(mux *wire.Mux) {
 	wire.Register(mux, wire.MethodPrefetch, f.servePrefetch)
 	wire.Register(mux, wire.MethodGet, resolveTarget(f, f.serveGet))
 	mux.RegisterNonBlocking(wire.MethodGet, f.tryServeGet)
+	wire.Register(mux, wire.MethodReadVote, f.serveReadVote)
+	mux.RegisterNonBlocking(wire.MethodReadVote, f.tryServeReadVote)
 	wire.Register(mux, wire.MethodGetChunk, resolveTarget(f, f.serveMaskedChunk))
 	wire.Register(mux, wire.MethodChunkToken, f.serveChunkToken)
 	wire.Register(mux, wire.MethodPutChunk, f.servePutChunk)

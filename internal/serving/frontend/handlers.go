@@ -20,6 +20,9 @@ func (f *Frontend) serveGet(ctx context.Context, call *rpc.Call, request *wire.G
 	if err := validateGet(call.Principal, request); err != nil {
 		return wire.Reply{}, err
 	}
+	if read := f.readWithVote(call, request, true); read != nil {
+		return f.completeVotedGet(read)
+	}
 	admitted, err := f.admitRequest(ctx, call.Principal, request)
 	if err != nil {
 		return wire.Reply{}, err

@@ -25,7 +25,7 @@ func (f *Frontend) completeReply(admitted admittedRequest, reply wire.Reply, err
 	if status.Config.GetVersion() > config.Version {
 		config = status.Config
 	}
-	status.Config, status.Hints = nil, nil
+	status.Config, status.Hints, status.Vote, status.OffersVotes = nil, nil, nil, f.offersVotes()
 	if config.Version > admitted.namedVersion {
 		status.Config = config
 	}

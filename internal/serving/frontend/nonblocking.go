@@ -16,6 +16,11 @@ func (f *Frontend) tryServeGet(call *rpc.Call, requeue func(*rpc.Call)) (isTaken
 	if _, err := request.UnmarshalMsg(call.Header); err != nil {
 		return false
 	}
+	if read := f.readWithVote(call, &request, false); read != nil {
+		reply, err := f.completeVotedGet(read)
+		call.Respond(wire.EncodeResponse(&reply, err))
+		return true
+	}
 	local, admitted := f.tryAdmitGet(call.Principal, &request)
 	if local == nil {
 		return false

@@ -12,6 +12,10 @@ func (f *Frontend) tryServeGetBatch(call *rpc.Call, requeue func(*rpc.Call)) (is
 	if _, err := request.UnmarshalMsg(call.Header); err != nil || !call.Principal.IsPeer || len(request.Queries) != 1 {
 		return false
 	}
+	if reply, isRead := f.readBatchWithVote(call, &request, false); isRead {
+		call.Respond(wire.EncodeResponse(&reply, nil))
+		return true
+	}
 	local, admitted := f.tryAdmitRequest(call.Principal, request.Target, describeAccess(&request))
 	if local == nil {
 		return false
@@ -30,9 +34,16 @@ func (b *startedBatch) HandleRead(isConfirmed bool) {
 		b.startedGet.HandleRead(false)
 		return
 	}
+	reply := b.frontend.completeSingleBatch(b.admitted, b.queries, coordinator.BatchRead{IsAnswered: true, Entry: b.Reply.Entry, Body: b.Body})
+	reply.Buffer = b.buffer
+	sendReply(b.call, b.local, b.admitted, &reply, nil)
+}
+
+// completeSingleBatch counts read, and returns the reply to a peer's batch of that key.
+func (f *Frontend) completeSingleBatch(admitted admittedRequest, queries []wire.BatchQuery, read coordinator.BatchRead) wire.Reply {
 	message := &wire.GetBatchReply{Answers: make([]wire.BatchAnswer, 1)}
-	body := fillAnswers(message.Answers, b.queries, []coordinator.BatchRead{{IsAnswered: true, Entry: b.Reply.Entry, Body: b.Body}})
-	b.frontend.balancer.RecordRead(b.admitted.config.PartitionID, len(body))
-	reply, err := b.frontend.completeReply(b.admitted, wire.Reply{Message: message, Body: body, Buffer: b.buffer}, nil)
-	sendReply(b.call, b.local, b.admitted, &reply, err)
+	body := fillAnswers(message.Answers, queries, []coordinator.BatchRead{read})
+	f.balancer.RecordRead(admitted.config.PartitionID, len(body))
+	reply, _ := f.completeReply(admitted, wire.Reply{Message: message, Body: body}, nil) // Only the reply to temporary credentials can fail.
+	return reply
 }

@@ -46,6 +46,9 @@ func (c *client) recordAttempt(attempt dispatch.Attempt) {
 	if status == nil {
 		return
 	}
+	if status.Vote != nil && attempt.Method == wire.MethodGet {
+		monitor.countEvent("parallel read succeeded")
+	}
 	var replyPartitionID routing.PartitionID
 	if status.Config != nil {
 		replyPartitionID = status.Config.PartitionID

@@ -104,6 +104,7 @@ func describeMethod[Request, Reply any](name string) methodType {
 var methodTypes = map[rpc.Method]methodType{
 	wire.MethodLookup:           describeMethod[wire.LookupRequest, struct{}]("Lookup"),
 	wire.MethodGet:              describeMethod[wire.GetRequest, wire.GetReply]("Get"),
+	wire.MethodReadVote:         describeMethod[wire.ReadVoteRequest, struct{}]("ReadVote"),
 	wire.MethodGetChunk:         describeMethod[wire.GetChunkRequest, struct{}]("GetChunk"),
 	wire.MethodPutChunk:         describeMethod[wire.PutChunkRequest, struct{}]("PutChunk"),
 	wire.MethodChunkToken:       describeMethod[wire.ChunkTokenRequest, wire.ChunkToken]("ChunkToken"),

@@ -44,6 +44,8 @@ type network struct {
 	interceptors atomic.Pointer[[]*interceptor]
 	getPathDelay func(*message) time.Duration // Adds to the random delay. It may be set before the first message.
 	onDelivery   func(*message)               // Adds the message to the trace, unless it is replaced before the first one.
+	// roundTrip is what endpoints report as measured, in nanoseconds. While it is 0, their dispatchers send no parallel reads.
+	roundTrip atomic.Int64
 
 	mutex     sync.Mutex
 	listeners map[string]*endpoint
@@ -72,6 +74,7 @@ type endpoint struct {
 	continuity        *continuity.Monitor
 	connections       sync.Map    // Of *endpoint.
 	hasPeerConnection atomic.Bool // In either direction.
+	proofs            sync.Map    // The rpc.Proof of each *endpoint that a client has called.
 }
 
 func (e *endpoint) startListening(handler rpc.Handler) {
@@ -93,6 +96,21 @@ func (n *network) findListener(address string) *endpoint {
 
 // IsConnected implements rpc.Transport.
 func (e *endpoint) IsConnected(string) bool { return true }
+
+// GetRoundTrip implements rpc.RoundTripObserver.
+func (e *endpoint) GetRoundTrip() time.Duration { return time.Duration(e.network.roundTrip.Load()) }
+
+// getProof returns the proof of continuity of the connection to receiver (R18).
+func (e *endpoint) getProof(receiver *endpoint) rpc.Proof {
+	if e.continuity != nil || receiver.continuity == nil { // deliverRequest waits for the proof of a peer connection.
+		return rpc.CompletedProof
+	}
+	proof, isConnected := e.proofs.Load(receiver)
+	if !isConnected {
+		proof, _ = e.proofs.LoadOrStore(receiver, receiver.continuity.WatchProof())
+	}
+	return proof.(rpc.Proof)
+}
 
 // isPeerConnected reports whether this node may call the process at address without a further proof (R18).
 func (e *endpoint) isPeerConnected(address string) bool {
@@ -176,7 +194,7 @@ func (e *endpoint) deliverRequest(request *message, isDuplicate bool) {
 
 func (e *endpoint) callHandler(receiver *endpoint, request *message, isDuplicate bool) {
 	endCall := receiver.trackCall(request)
-	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
+	receiver.handler.HandleCall(&rpc.Call{Request: *request.request, Principal: e.principal, Proof: e.getProof(receiver), ReceivedAt: time.Now(), Respond: func(response rpc.Response) {
 		if endCall(); isDuplicate {
 			return
 		}

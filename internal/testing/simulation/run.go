@@ -43,6 +43,7 @@ type runOptions struct {
 	disasterRate    float64 // The share of the seeds that lose two sources of a partition. No other option applies to those.
 	watchRate       float64 // The share of the seeds in which consumers watch the main bucket.
 	versionRate     float64 // The share of the seeds with versioning.
+	parallelRate    float64 // The share of the seeds with parallel reads.
 	hasLegacyBucket bool    // The main bucket dates from disk format 2.
 }
 
@@ -65,6 +66,9 @@ func newRun(seed uint64, options runOptions) *run {
 	c := newCluster(^seed, profile.machineCount, profile.timing)
 	c.isUnfinalized = seed%4 == 0
 	c.areBucketsHashed = profile.isHashed
+	if newRandom(seed^math.MaxInt16).Float64() < options.parallelRate {
+		c.network.roundTrip.Store(int64(2 * baseLatency))
+	}
 	c.trace.addEvent("profile: %+v", profile)
 	return &run{cluster: c, profile: profile, diskBound: &diskBound{cluster: c, isPerPartition: profile.hasSplits}, wakeups: make(chan struct{})}
 }
@@ -113,6 +117,10 @@ func (r *run) simulateSeed() error {
 	}
 	for range r.profile.clientCount {
 		actors = append(actors, newWorkload(r).runOperations)
+	}
+	if r.network.roundTrip.Load() > 0 {
+		stream := r.random.deriveStream()
+		actors = append(actors, func(deadline time.Time) { r.runReads(stream, deadline) })
 	}
 	commander := newOperator(r)
 	actors = append(actors, commander.issueCommands)

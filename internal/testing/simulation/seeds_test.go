@@ -29,6 +29,7 @@ var (
 	disasterRate      = flag.Float64("disaster-rate", .1, "the `share` of the seeds of TestSeedRange that lose two sources of a partition, and force its recovery")
 	watchRate         = flag.Float64("watch-rate", .25, "the `share` of the seeds of TestSeedRange in which consumers watch a bucket")
 	versionRate       = flag.Float64("version-rate", .25, "the `share` of the seeds of TestSeedRange with versioning")
+	parallelRate      = flag.Float64("parallel-rate", .5, "the `share` of the seeds of TestSeedRange with parallel reads")
 	hasFullFaults     = flag.Bool("full-faults", false, "let the seeds of TestSeedRange with splits have all kinds of fault, at their full length")
 	hasDrains         = flag.Bool("drains", false, "let the seeds of TestSeedRange drain nodes")
 	hasFullVoters     = flag.Bool("full-voters", false, "let the writes of TestSeedRange race on nearly full disks")
@@ -224,7 +225,7 @@ func TestSeedRange(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(searchMemoryLimit))
 	start := time.Now()
 	totals := runSeeds(t, seeds, runOptions{isBoundExceeded: *shouldExceedBound, splitRate: *splitRate, hasFullFaults: *hasFullFaults, hasDrains: *hasDrains,
-		forcedRate: *forcedRate, watchRate: *watchRate, versionRate: *versionRate, disasterRate: *disasterRate, hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
+		forcedRate: *forcedRate, watchRate: *watchRate, versionRate: *versionRate, parallelRate: *parallelRate, disasterRate: *disasterRate, hasFullVoters: *hasFullVoters, hasLegacyBucket: *hasLegacyBucket})
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Printf("count %9d %s\n", totals[name], name)
 	}

@@ -115,7 +115,7 @@ func (c *callerConnection) attachServer(server *Server) error {
 		return errUnexpectedIntroduction
 	}
 	callee := newServerConnection(server, c.link.socket.Conn, c.sender, c.receiver)
-	session := &session{link: c.link, principal: Principal{IsPeer: true}}
+	session := &session{link: c.link, principal: Principal{IsPeer: true}, proof: CompletedProof}
 	callee.session.Store(session)
 	callee.answeredAt.store(getTimestamp())
 	if !server.connections.addTwoWayConnection(callee, &server.goroutines) {

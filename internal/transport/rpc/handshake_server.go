@@ -41,6 +41,7 @@ type session struct {
 	// usesClientProtocol: see Call.
 	usesClientProtocol bool
 	mayBeTwoWay        bool // The caller is a node, and each side has had the proof of continuity that it needs.
+	proof              Proof
 }
 
 // acceptLink authenticates the caller on conn.
@@ -63,7 +64,9 @@ func (s *Server) acceptLink(conn net.Conn) (*session, error) {
 	prove, needsProof := s.options.ProveContinuity, h.preamble.Flags&flagNeedsProof != 0
 	result.mayBeTwoWay = result.principal.IsPeer && !result.usesClientProtocol && !result.isBulk && (needsProof || prove == nil)
 	if prove != nil && result.principal.IsPeer && needsProof {
-		err = waitForProof(s.ctx, prove, s.options.HandshakeTimeout)
+		result.proof, err = CompletedProof, waitForProof(s.ctx, prove, s.options.HandshakeTimeout)
+	} else if s.options.WatchProof != nil && result.usesClientProtocol && !result.isBulk {
+		result.proof = s.options.WatchProof()
 	}
 	if err == nil && result.principal.IsPeer && !result.usesClientProtocol {
 		s.options.HandshakeTimeout.RecordHandshake(startedAt, getTimestamp())

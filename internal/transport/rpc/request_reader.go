@@ -232,6 +232,7 @@ func (r *requestReader) deliverRequest(p *prefix) error {
 			Recipient: p.recipient, BodyChecksums: checksums},
 		Principal:          r.session.principal,
 		UsesClientProtocol: r.session.usesClientProtocol,
+		Proof:              r.session.proof,
 		ReceivedAt:         epoch.Add(completedAt),
 		ReadyWait:          r.preview.ReadyWait,
 		HasPassedGate:      r.server.gate != nil,

@@ -49,6 +49,8 @@ type ServerOptions struct {
 	Exchange           *Exchange     // May be nil.
 	// ProveContinuity is the server's side of PoolOptions.ProveContinuity. It may be nil.
 	ProveContinuity func(context.Context) error
+	// WatchProof returns the Proof of a new connection that does not wait for ProveContinuity. It may be nil.
+	WatchProof func() Proof
 	// HandshakeTimeout is that of the node's pools, or nil. Only nodes' handshakes change it, since a client's link may be slow.
 	HandshakeTimeout *handshake.Timeout
 	// VersionBound excludes the nodes of earlier builds. It may be nil.

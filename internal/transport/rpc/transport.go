@@ -118,6 +118,7 @@ type Call struct {
 	HasPassedGate bool          // The Handler is a Gate, and has admitted this call.
 	// UsesClientProtocol is set unless the sender has negotiated a cluster version.
 	UsesClientProtocol bool
+	Proof              Proof // Of the call's connection.
 	// Respond must be called exactly once. It does not block.
 	Respond func(Response)
 	// OwnsBuffer makes ReleasePayload release Buffer. Only a transport that delivers a request once may set it.

@@ -20,7 +20,8 @@ type BatchQuery struct {
 // Each of them arrived before the request was sent, and each is answered by R4.
 type GetBatchRequest struct {
 	Target
-	Queries []BatchQuery
+	Queries     []BatchQuery
+	AcceptsVote bool // As in GetRequest, for a batch of one key.
 }
 
 // BatchOutcome is the result of one BatchQuery.

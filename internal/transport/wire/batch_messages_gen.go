@@ -271,8 +271,8 @@ func (z *GetBatchReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GetBatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Target.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Target")
@@ -290,6 +290,7 @@ func (z *GetBatchRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 		o = msgp.AppendBool(o, z.Queries[za0001].MustResolve)
 	}
+	o = msgp.AppendBool(o, z.AcceptsVote)
 	return
 }
 
@@ -369,6 +370,14 @@ func (z *GetBatchRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AcceptsVote, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptsVote")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -387,5 +396,6 @@ func (z *GetBatchRequest) Msgsize() (s int) {
 	for za0001 := range z.Queries {
 		s += 1 + msgp.StringPrefixSize + len(z.Queries[za0001].Key) + z.Queries[za0001].CachedVersion.Msgsize() + msgp.BoolSize
 	}
+	s += msgp.BoolSize
 	return
 }

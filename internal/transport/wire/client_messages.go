@@ -41,6 +41,8 @@ type GetRequest struct {
 	Key        string
 	Range      object.Range
 	IsHeadOnly bool
+	// AcceptsVote lets a source answer from its own copy alone, with Status.Vote. It needs Status.OffersVotes.
+	AcceptsVote bool
 }
 
 // GetReply answers a GetRequest for a live key.

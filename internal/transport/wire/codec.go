@@ -79,7 +79,7 @@ func DecodeResponse(response rpc.Response, message msgp.Unmarshaler) (*Status, e
 func PeekTarget(request *rpc.Request) (target Target, isFound bool) {
 	if request.Method < MethodGet || request.Method > MethodList && request.Method != MethodGetBatch && request.Method != MethodRenewBlob &&
 		request.Method != MethodChunkToken && request.Method != MethodWatch && request.Method != MethodExport && request.Method != MethodImport &&
-		request.Method != MethodGetVersion && request.Method != MethodChangeVersion && request.Method != MethodListRows {
+		request.Method != MethodGetVersion && request.Method != MethodChangeVersion && request.Method != MethodListRows && request.Method != MethodReadVote {
 		return target, false
 	}
 	_, rest, err := msgp.ReadArrayHeaderBytes(request.Header)

@@ -26,6 +26,7 @@ const (
 	MethodExport        rpc.Method = 20 // Its header starts with a Target too.
 	MethodImport        rpc.Method = 21 // Only nodes call it. Its header starts with a Target too.
 	MethodListRows      rpc.Method = 22 // Its header starts with a Target too.
+	MethodReadVote      rpc.Method = 23 // Its header starts with a Target too.
 )
 
 // Methods for peers, on the path of a client's request or of a config change.

@@ -87,6 +87,10 @@ type Status struct {
 	Hints            *Hints
 	IsWriteLimit     bool   // CodeOverloaded is due to the write limit of a transfer, not to the node's load.
 	WinnerID         uint64 // With CodeConflict to a put: the writer that has won the token's base, or 0.
+	// OffersVotes invites parallel reads. Like a hint, it affects only time.
+	OffersVotes bool
+	// Vote answers a ReadVoteRequest. In the answer to a request with AcceptsVote, it means that no peer has confirmed the result.
+	Vote *ReadVote
 }
 
 func (s *Status) Error() string {

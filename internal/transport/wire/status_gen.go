@@ -304,8 +304,8 @@ func (z SilenceReport) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint8(o, uint8(z.Code))
 	o = msgp.AppendString(o, z.Message)
 	if z.Config == nil {
@@ -329,6 +329,16 @@ func (z *Status) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.IsWriteLimit)
 	o = msgp.AppendUint64(o, z.WinnerID)
+	o = msgp.AppendBool(o, z.OffersVotes)
+	if z.Vote == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Vote.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vote")
+			return
+		}
+	}
 	return
 }
 
@@ -423,6 +433,33 @@ func (z *Status) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OffersVotes, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OffersVotes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Vote = nil
+		} else {
+			if z.Vote == nil {
+				z.Vote = new(ReadVote)
+			}
+			bts, err = z.Vote.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vote")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -449,6 +486,11 @@ func (z *Status) Msgsize() (s int) {
 	} else {
 		s += z.Hints.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	if z.Vote == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Vote.Msgsize()
+	}
 	return
 }
