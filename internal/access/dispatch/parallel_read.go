@@ -18,8 +18,14 @@ import (
 const (
 	// Below minParallelRoundTrip, a round trip is not worth a second request.
 	minParallelRoundTrip = 500 * time.Microsecond
+	// Reads that take maxParallelRoundTripCount round trips wait in queues, which a second request would lengthen. Those may be
+	// in the network or in this process, where no node sees them.
+	maxParallelRoundTripCount = 8
 	// withheldOfferLifetime is for how long a node is asked for no vote after a reply without an offer.
 	withheldOfferLifetime = 2 * time.Second
+	// maxVoterIdleTime is how recently a node must have answered a client that asks for its vote. A rollback of the node
+	// breaks only the connections that were used since its snapshot (R18), and clients have far more idle ones than peers.
+	maxVoterIdleTime = 10 * time.Second
 )
 
 // voteOffer records the last Status.OffersVotes of one node.
@@ -89,20 +95,20 @@ func encodeAcceptingVote(request wire.RoutedRequest) []byte {
 func (o *operation) planParallelRead(chosen candidate) *parallelRead {
 	d := o.dispatcher
 	key, isSingle := findSingleKey(o.call.request)
-	if !isSingle || !chosen.server.voteOffer.isOffered.Load() || d.getRoundTrip() < minParallelRoundTrip || o.route == nil || o.call.isBulk ||
-		chosen.isForwarded || !chosen.isConnected || chosen.server.address == d.options.LocalAddress || o.isQuietClient() || o.isHot() {
+	if !isSingle || !chosen.server.voteOffer.isOffered.Load() || !d.isRoundTripWorthSaving() || o.route == nil || o.call.isBulk ||
+		chosen.isForwarded || o.isQuietClient() || o.isHot() {
 		return nil
 	}
 	config, now := o.route.config, time.Now()
 	holder := o.route.selectServer(chosen.server)
-	if holder == 0 || o.route != o.partition.route.Load() || !config.DecidesKey(key) {
+	if holder == 0 || !o.mayAskForVote(chosen.server, now) || o.route != o.partition.route.Load() || !config.DecidesKey(key) {
 		return nil
 	}
 	var voters []*server
 	selected := selection{operation: o, now: now}
 	for index, source := range o.route.servers {
 		if config.Sources[index].ServesClients() && config.HasQuorum(holder|routing.NewSet(index)) && !o.isExcluded(source) &&
-			source.address != d.options.LocalAddress && source.voteOffer.withheldUntil.isBefore(now) && !source.isUnreachable(now) && o.isConnected(source) {
+			o.mayAskForVote(source, now) && !source.isUnreachable(now) {
 			selected.considerServer(source, 0, false)
 			voters = append(voters, source)
 		}
@@ -118,6 +124,18 @@ func (o *operation) planParallelRead(chosen candidate) *parallelRead {
 		}
 	}
 	return read
+}
+
+func (d *Dispatcher) isRoundTripWorthSaving() bool {
+	roundTrip := d.getRoundTrip()
+	return roundTrip >= minParallelRoundTrip && d.estimates[classRead].GetLatency() < maxParallelRoundTripCount*roundTrip
+}
+
+// mayAskForVote is false for this dispatcher's own node, whose ordinary read takes only one round trip too.
+func (o *operation) mayAskForVote(source *server, now time.Time) bool {
+	localAddress := o.dispatcher.options.LocalAddress
+	return source.address != localAddress && source.voteOffer.withheldUntil.isBefore(now) &&
+		(localAddress != "" || now.Sub(source.getAnswerTime()) < maxVoterIdleTime) && o.isConnected(source)
 }
 
 // selectServer returns the sources at the address of target.

@@ -13,8 +13,12 @@ import (
 // In a parallel read, the sender asks one source for the body and another for the version, and compares their votes. A source
 // that has no vote for the body confirms the read with a peer, as it does for any other. See journal/designs/parallel-reads.md.
 
-// maxOfferingLoad is the load from which a node asks for ordinary reads, whose confirmations share packets.
-const maxOfferingLoad = 96
+// The confirmations of frequent reads share packets, and votes do not. So a node that uses over half of its CPU time offers votes
+// only below maxOfferingRate reads a second, and below maxOfferingLoad, which is three quarters of that time.
+const (
+	maxOfferingRate = 600
+	maxOfferingLoad = 64
+)
 
 // offersVotes returns Status.OffersVotes.
 func (f *Frontend) offersVotes() bool {
@@ -24,7 +28,8 @@ func (f *Frontend) offersVotes() bool {
 		}
 		f.hasVoteVersion.Store(true)
 	}
-	return f.balancer.GetLoad() < maxOfferingLoad
+	load := f.balancer.GetLoad()
+	return load == 0 || load < maxOfferingLoad && f.balancer.GetReadRate() < maxOfferingRate
 }
 
 // tryAdmitVote is tryAdmitGet for a request that this node may answer with a vote. That needs a connection with a proof of

@@ -47,6 +47,7 @@ type Balancer struct {
 	options   BalancerOptions
 	meter     readMeter
 	cpuLoad   atomic.Uint32
+	readRate  atomic.Uint32 // totalRate, for readers without the mutex.
 	view      atomic.Pointer[view]
 	peerLoads sync.Map // Address of a source to report.
 
@@ -112,6 +113,9 @@ func (b *Balancer) getRoundTrip() time.Duration { return rpc.GetRoundTrip(b.opti
 // GetLoad returns the load of this node, from 0 (idle) to 255 (refusing).
 func (b *Balancer) GetLoad() uint8 { return max(b.options.GetQueueLoad(), uint8(b.cpuLoad.Load())) }
 
+// GetReadRate returns the reads per second that this node has recently served or forwarded.
+func (b *Balancer) GetReadRate() uint32 { return b.readRate.Load() }
+
 // GetPeerLoad returns the load that the source at address has recently reported, or 0.
 func (b *Balancer) GetPeerLoad(address string, now time.Time) uint8 {
 	value, _ := b.peerLoads.Load(address)
@@ -151,6 +155,7 @@ func (b *Balancer) updatePlans(elapsed time.Duration, cpuUtilization float64, no
 	}
 	b.publishView(computeRoundInterval(b.GetRoundInterval(), b.view.Load().callerCount, b.utilization, b.totalRate, b.getRoundTrip()))
 	b.cpuLoad.Store(uint32(convertToLoad(cpuUtilization)))
+	b.readRate.Store(uint32(b.totalRate))
 	return polls
 }
 

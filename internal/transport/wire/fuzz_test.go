@@ -23,7 +23,7 @@ func newMessages() []Message {
 		new(FeedRow), new(Fence), new(FetchChunkReply), new(FetchChunkRequest), new(FetchReply), new(FetchRequest),
 		new(FetchedEntry), new(InstancePaxosReply), new(InstancePaxosRequest), new(ReplicateChunkRequest),
 		new(ReplicateRequest), new(ScanReply), new(ScanRequest), new(VersionAnswer), new(VersionQuery),
-		new(VersionsReply), new(VersionsRequest), new(Vote), new(Code), new(Hints), new(Status),
+		new(VersionsReply), new(VersionsRequest), new(Vote), new(Code), new(Hints), new(Status), new(ReadVoteRequest),
 		new(BlobRenewal), new(RenewBlobRequest), new(ReplicateRenewalRequest), new(ChunkTokenRequest), new(ChunkToken),
 		new(LostBodyRequest), new(LostBodyReply),
 	}
