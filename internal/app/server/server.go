@@ -136,7 +136,8 @@ func (s *server) startServices() error {
 	s.node.Admin.SetTrafficSource(s.requests.NewTrafficSource())
 	s.calls = newCallHandler(s.node.Handler(), s.requests)
 	s.rpcServer, err = rpc.NewServer(rpc.ServerOptions{Secret: secrets[0], OtherSecrets: secrets[1:], LookupAccessSecret: s.node.LookupAccessSecret, VersionBound: &s.versionBound,
-		ProveContinuity: s.continuity.Prove, WatchProof: s.continuity.WatchProof, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
+		WatchProof:      s.continuity.WatchProof,
+		ProveContinuity: s.continuity.Prove, Handler: s.calls, EventLoop: s.eventLoop, GetLoad: s.node.Admission.GetLoad, ShouldLimitAccepts: s.node.Admission.IsLimitingClients,
 		GetConnectionLimit: s.descriptors.getNativeLimit, MemoryBudget: &s.memory, TrafficMeter: &s.traffic,
 		Exchange: s.exchange, HandshakeTimeout: &s.handshakeTimeout, IsPlaintext: s.config.IsPlaintext, Logger: s.logger})
 	if err != nil {

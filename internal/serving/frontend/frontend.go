@@ -53,6 +53,7 @@ type Frontend struct {
 	steal          stealGauge
 	openBlobs      openBlobTable
 
+	offers              offerGauge
 	hasVoteVersion      atomic.Bool               // The cluster version has reached that of parallel reads.
 	plainBlobIDDeadline atomic.Pointer[time.Time] // See plainBlobIDTimeout.
 }

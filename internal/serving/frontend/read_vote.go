@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/reelhouse/reelstore/internal/base/version"
 	"github.com/reelhouse/reelstore/internal/quorum/coordinator"
@@ -13,12 +14,27 @@ import (
 // In a parallel read, the sender asks one source for the body and another for the version, and compares their votes. A source
 // that has no vote for the body confirms the read with a peer, as it does for any other. See journal/designs/parallel-reads.md.
 
-// The confirmations of frequent reads share packets, and votes do not. So a node that uses over half of its CPU time offers votes
-// only below maxOfferingRate reads a second, and below maxOfferingLoad, which is three quarters of that time.
+// The confirmations of frequent reads share packets, and votes do not. So a node offers votes only while it is idle, or serves
+// fewer than maxOfferingRate reads a second. maxOfferingLoad is three quarters of its CPU time, and maxIdleLoad just over half.
 const (
-	maxOfferingRate = 600
+	maxOfferingRate = 450
 	maxOfferingLoad = 64
+	maxIdleLoad     = 4
+	// offerSampleWeight is that of one sample in the means. Single samples vary so much that a busy node would offer votes in bursts.
+	offerSampleWeight = 1.0 / 8
 )
+
+// offerGauge follows the mean load and read rate of a node. Only isBusy is safe for concurrent use.
+type offerGauge struct {
+	meanLoad, meanRate float64
+	isBusy             atomic.Bool
+}
+
+func (g *offerGauge) addSample(load uint8, readRate uint32) {
+	g.meanLoad += offerSampleWeight * (float64(load) - g.meanLoad)
+	g.meanRate += offerSampleWeight * (float64(readRate) - g.meanRate)
+	g.isBusy.Store(g.meanLoad >= maxIdleLoad && g.meanRate >= maxOfferingRate)
+}
 
 // offersVotes returns Status.OffersVotes.
 func (f *Frontend) offersVotes() bool {
@@ -28,8 +44,7 @@ func (f *Frontend) offersVotes() bool {
 		}
 		f.hasVoteVersion.Store(true)
 	}
-	load := f.balancer.GetLoad()
-	return load == 0 || load < maxOfferingLoad && f.balancer.GetReadRate() < maxOfferingRate
+	return !f.offers.isBusy.Load() && f.balancer.GetLoad() < maxOfferingLoad
 }
 
 // tryAdmitVote is tryAdmitGet for a request that this node may answer with a vote. That needs a connection with a proof of

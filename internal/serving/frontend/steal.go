@@ -29,5 +29,6 @@ func (g *stealGauge) addSample(sample cpuusage.Sample) {
 // RecordCPUSample updates the hints about this node's load. One goroutine calls it every hotcache.BalanceInterval.
 func (f *Frontend) RecordCPUSample(sample cpuusage.Sample) {
 	f.balancer.FinishInterval(sample.Duration, sample.Total)
+	f.offers.addSample(f.balancer.GetLoad(), f.balancer.GetReadRate())
 	f.steal.addSample(sample)
 }

@@ -100,15 +100,18 @@ func TestParallelReadReturnsAcknowledgedWrite(t *testing.T) {
 func TestRolledBackSourceGivesNoReadVote(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.network.rejectMessages(matchRequests(wire.MethodExchangeCheckpoints))
-		reader := s.newParallelReader("a", "c")
-		s.undoAcknowledgedWrite(observationTime)
+		var reader *client
+		s.undoWithMemory(func() {
+			defer s.network.dropMessages(matchRequests(wire.MethodInstancePaxos), matchReceiver("c")).releaseMessages()
+			s.putOn("a", "b")
+			reader = s.newParallelReader("a", "c")
+			s.crashMachines("b")
+		})
 		s.network.dropMessages(matchHeartbeats(), matchCrossing("a"))
 		s.resumeMachines("a")
 		votes := s.countMessages(matchRequests(wire.MethodReadVote))
-		for range parallelKeyCount {
-			_, err := reader.getObject(mainBucket, testKey, dispatch.GetOptions{})
-			require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
-		}
+		_, err := reader.getObject(mainBucket, testKey, dispatch.GetOptions{})
+		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "%v", err)
 		require.Positive(t, votes.Load())
 		s.waitForSessionExpiry("a")
 		s.healCluster()
