@@ -45,6 +45,7 @@ Each file records one decision.
 - [Object ownership](designs/object-ownership.md)
 - [One budget for background work](designs/background-budget.md)
 - [One fsync for an ordered write](designs/one-fsync-writes.md)
+- [Parallel reads](designs/parallel-reads.md)
 - [Partitions](designs/partitions.md)
 - [Peer health and hedges](designs/peer-health.md)
 - [Placement: scatter width, the rebalance planner and load reports](designs/placement-scatter.md)
