@@ -91,11 +91,16 @@ func (s *State) receiveClock(partnerID routing.NodeID, sessionID uint64, reply *
 	case reply.Clock == 0:
 	case reply.SessionID != 0 && isPrompt:
 		s.updateSession(partnerID, sessionID, func(session *Session) { session.ClockOffset, session.HasClockOffset = reply.Clock-receivedAt, true })
-	case reply.SessionID == 0 && !isPrompt:
+	case reply.SessionID == 0 && !isPrompt && s.isClockExplainedByDelay(partnerID, sessionID, reply.Clock, sentAt, receivedAt):
 		s.updateSession(partnerID, sessionID, func(session *Session) { session.IsRefused = false })
 		return errPredictionDelayed
 	}
 	return nil
+}
+
+// isClockExplainedByDelay reports whether reading would have been a correct prediction at any time from sentAt to receivedAt.
+func (s *State) isClockExplainedByDelay(partnerID routing.NodeID, sessionID uint64, reading, sentAt, receivedAt time.Duration) bool {
+	return reading >= s.predictClock(partnerID, sessionID, sentAt)-maxClockError && reading <= s.predictClock(partnerID, sessionID, receivedAt)+maxClockError
 }
 
 // hasResumableSession reports whether a trusted session may continue after SessionTimeout.

@@ -73,6 +73,19 @@ func TestDelayedHeartbeatsDoNotEndSession(t *testing.T) {
 	require.True(t, p.exchangeHeartbeat(0, 0))
 }
 
+// The node would otherwise wait for resumptionTimeout, without a proof and without a restart.
+func TestRefusalOverSlowLinkEndsSessionOfPausedNode(t *testing.T) {
+	for name, partnerStep := range map[string]time.Duration{"the node was paused": SessionTimeout, "the partner's clock stopped": -SessionTimeout / 2} {
+		t.Run(name, func(t *testing.T) {
+			p := openSessionPair(t)
+			p.partnerClock += partnerStep
+			p.runFor(2 * SessionTimeout)
+			require.False(t, p.exchangeHeartbeat(maxSampleRoundTrip, maxSampleRoundTrip))
+			require.False(t, p.node.hasTrustedSession())
+		})
+	}
+}
+
 // The partner's number is one ahead of the snapshot's, which is no evidence of a rollback.
 func TestResumptionDoesNotRenewSessionForEarlierSnapshot(t *testing.T) {
 	p := openSessionPair(t)
