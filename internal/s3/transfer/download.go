@@ -31,9 +31,10 @@ type Download struct {
 	manager     *Manager
 	ctx         context.Context
 	found       *dispatch.Object
-	spillFile   *os.File // Replaces found, unless nil.
-	offset, end int64    // The bytes that have not been read into a buffer.
-	unread      []byte   // In smallBuffer or largeBuffer.
+	spillFile   *os.File    // Replaces found, unless nil.
+	spillTimer  *time.Timer // Closes spillFile.
+	offset, end int64       // The bytes that have not been read into a buffer.
+	unread      []byte      // In smallBuffer or largeBuffer.
 	smallBuffer []byte
 	largeBuffer *[largeBufferSize]byte
 	slowUntil   int64 // The offset up to which the client counts as slow.
@@ -176,7 +177,10 @@ func (d *Download) releaseLargeBuffer() {
 func (d *Download) Close() error {
 	d.closeReadAhead()
 	d.releaseLargeBuffer()
-	d.manager.closeSpillFile(d.spillFile)
+	if d.spillFile != nil {
+		d.spillTimer.Stop()
+		d.manager.closeSpillFile(d.spillFile, d.end)
+	}
 	d.unread, d.offset, d.spillFile = nil, d.end, nil
 	return nil
 }

@@ -36,7 +36,7 @@ type Options struct {
 	Store        ChunkStore
 	MemoryBytes  int64
 	MemoryBudget *membudget.Budget // May be nil.
-	// SpillDirectory holds unlinked files with at most one chunk each. "" means os.TempDir.
+	// SpillDirectory holds unlinked files. Each counts once for every chunk of its size. "" means os.TempDir.
 	SpillDirectory    string
 	MaxSpillFileCount int64
 	// GetSpillSpace returns the bytes that SpillDirectory can spare. nil means no limit.

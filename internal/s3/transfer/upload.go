@@ -234,7 +234,7 @@ func (r *receiver) reserveMemory(ctx context.Context, received *chunk, size int6
 // spillChunk copies up to capacity bytes of the body to the start of the spill file.
 func (r *receiver) spillChunk(capacity int64) (size int64, isLast bool, err error) {
 	if r.spillFile == nil {
-		if r.spillFile, err = r.manager.createSpillFile(); err != nil {
+		if r.spillFile, err = r.manager.createSpillFile(object.ChunkSize); err != nil {
 			return 0, false, err
 		}
 	}
@@ -261,7 +261,7 @@ func createSpillError(err error) error {
 	return s3error.New(s3error.ServiceUnavailable, "buffer the upload on disk: %v", err)
 }
 
-func (r *receiver) closeSpillFile() { r.manager.closeSpillFile(r.spillFile) }
+func (r *receiver) closeSpillFile() { r.manager.closeSpillFile(r.spillFile, object.ChunkSize) }
 
 // fillBuffer treats only io.EOF as the end, whereas io.ReadFull would hide a reader's own io.ErrUnexpectedEOF.
 func fillBuffer(reader io.Reader, buffer []byte) (data []byte, isEnd bool, err error) {
