@@ -13,7 +13,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/minio/minio-go/v7/pkg/notification"
@@ -100,8 +103,12 @@ func (r *receiver) listKeys() (keys []string) {
 	return slices.Compact(keys)
 }
 
+// putRules retries for about conditionTimeout, because a gateway answers 503 to each change of rules that takes over 900 ms.
 func (c *testCluster) putRules(gateway *s3.Client, name string, rules ...types.QueueConfiguration) error {
+	retryer := retry.NewStandard(func(options *retry.StandardOptions) {
+		options.MaxAttempts, options.MaxBackoff, options.RateLimiter = int(conditionTimeout/(2*time.Second)), time.Second, ratelimit.None
+	})
 	_, err := gateway.PutBucketNotificationConfiguration(c.ctx, &s3.PutBucketNotificationConfigurationInput{Bucket: &name,
-		NotificationConfiguration: &types.NotificationConfiguration{QueueConfigurations: rules}})
+		NotificationConfiguration: &types.NotificationConfiguration{QueueConfigurations: rules}}, func(options *s3.Options) { options.Retryer = retryer })
 	return err
 }
