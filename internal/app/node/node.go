@@ -235,7 +235,7 @@ func (n *Node) assembleParts() (tasks []func(context.Context), err error) {
 	n.Standbys.Register(mux)
 	quorums.RegisterClock(mux)
 	n.Expiry = &expiry.Sweeper{NodeID: options.ID, Replicas: n.Replicas, Coordinator: quorums, Logger: options.Logger, Day: lifecycle.GetDay()}
-	connections := assignment.NewBudget(assignment.Limits{Capacity: int64(cmp.Or(options.OutboundRequestLimit, DefaultOutboundRequestLimit))})
+	connections := assignment.NewBudget(assignment.Limits{Capacity: int64(cmp.Or(options.OutboundRequestLimit, DefaultOutboundRequestLimit)), RemoteMinimum: 1})
 	imports := s3import.NewService(s3import.Options{Context: n.ctx, Directory: n.Directory, Reconfigurer: n.Reconfigurer, Caller: caller, Connect: options.ConnectToS3,
 		Connections: connections,
 		Dispatcher:  dispatch.New(dispatch.Options{Transport: n.loopback, Clock: options.Clock, LocalAddress: options.Address, Lookup: n.Directory.Lookup}), Logger: options.Logger})

@@ -25,6 +25,9 @@ type Limits struct {
 	// JobMinimum admits a job that holds fewer units, regardless of Capacity. A budget needs it if units are held across
 	// retries, since stalled jobs never return those.
 	JobMinimum int64
+	// RemoteMinimum admits a job whose remote holds fewer units, regardless of Capacity. Without it, four or five stalled remotes
+	// hold all units.
+	RemoteMinimum int64
 }
 
 // Budget divides one resource of a node among its background jobs. The load of a job is the sum of its own units and those of its
@@ -156,6 +159,9 @@ func (b *Budget) closeUnusedAccount(job *jobAccount) {
 
 // isAdmissible ignores the weight, so that small acquisitions cannot starve a large one.
 func (b *Budget) isAdmissible(job *jobAccount) bool {
+	if job.remote.heldUnits < b.limits.RemoteMinimum {
+		return true
+	}
 	return job.heldUnits < b.limits.JobMinimum || job.getLoad() < maxLoadPerFreeUnit*(b.limits.Capacity-b.heldUnits) &&
 		(job.owner.MaxRemoteUnits == 0 || job.remote.heldUnits < job.owner.MaxRemoteUnits)
 }

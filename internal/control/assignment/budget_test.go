@@ -43,6 +43,15 @@ func TestRemoteLimitAndJobMinimum(t *testing.T) {
 	require.Len(t, acquireAll(budget, Owner{Remote: "other", MaxRemoteUnits: 10}), 10)
 }
 
+func TestRemoteMinimumAdmitsOneJobOfEachRemote(t *testing.T) {
+	budget := NewBudget(Limits{Capacity: 128, RemoteMinimum: 1})
+	for index := range 10 {
+		acquireAll(budget, Owner{Remote: fmt.Sprint("stalled-", index)})
+	}
+	require.Len(t, acquireAll(budget, Owner{Remote: "healthy"}), 1)
+	require.Empty(t, acquireAll(budget, Owner{Remote: "healthy", JobID: 1}))
+}
+
 func TestWaitingJobsTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, admittedIDs := NewBudget(Limits{Capacity: 1}), make(chan uint64)
