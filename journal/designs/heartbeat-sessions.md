@@ -82,6 +82,11 @@ The offer travels in the unused `Number` of an opening. fbce5825 ignores it and 
 
 ## Resuming an expired session
 
+**Built, and removed.** Commits 75b9846f, a3737cc3, cf58549b and e4dc75a0 hold it, with its tests. It passed the retry storm with the clients of fbce5825's design in 8 of 8 runs, and the
+network outage of 70 s. But a review showed, by reasoning, that it weakens R18: if a partner's hardware clock loses *d* seconds during an outage of over 60 s, a snapshot aged *d* − 0.6 to
+*d* + 1.6 s passes. That takes a coincidence, while the outage takes only two faults. It was removed all the same, because linearizability is promised whatever the clocks say, and the outage loses nothing.
+The rest of this section describes that build.
+
 On real processes, the retry storm still restarted both survivors. `ss` showed why: the heartbeats' connection had a round trip of 10 s and a retransmission
 timeout of 32 s, the silence timeout had closed it, and no dial succeeded within its 1.5 s. For 90 s the overload was a network outage, so
 there was no late reply to accept. The first simulation delayed replies, but lost none, which was the wrong guess.
@@ -92,7 +97,7 @@ there was no late reply to accept. The first simulation delayed replies, but los
 | A partner stops the session's timer while it is overloaded | Unsafe: a node's stop causes that overload, and its snapshot of any age would pass. |
 | A session never expires once its partner is the only live one | Unsafe: a machine that votes for a second after its snapshot and is restored the next day would pass. It also covers only three nodes. |
 | Exclude the dead source by a config | Changes R2, R11 and R12, and still restarts the nodes. Not built. |
-| **The node proves that it has run throughout** | Chosen. It covers every cluster size, and network outages too. |
+| **The node proves that it has run throughout** | Built. It covers every cluster size, and network outages too. |
 
 The node counts its *running time*: it reads the clock four times a second, and one interval adds at most 1 s. Each reply within 300 ms gives it the
 offset of the partner's clock, and each request carries the reading that it predicts from that. An expired session continues only if the prediction is within 0.6 s.
@@ -135,9 +140,6 @@ a node that does not run for 1.6 s during the outage restarts as before. So does
 | late replies renew a session | `TestLateRepliesKeepSessions` |
 | an open peer connection postpones the restart | `TestOpenPeerConnectionOutlastsSessions` |
 | peers are preferred | `TestSourcesOfBucketAreHeartbeatPartners` |
-| an expired session resumes | `TestSessionsResumeAfterOverloadWithoutAnyHeartbeat` |
-| only with a correct prediction | `TestRolledBackNodeResumesNoExpiredSession` |
-| the wait for its partner ends | `TestNodeWithResumableSessionsRestartsForWaitingConnections` |
 | the session with a removed node is closed | `TestRemovedNodeGetsNoHeartbeats` |
 
 At first no seed failed without the proof: the first periodic heartbeat stopped the node before any request. A simulated rollback now also loses

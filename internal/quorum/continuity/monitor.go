@@ -29,9 +29,6 @@ const (
 	// maxFailedProofCount ends the wait for partners that all have Session.IsRefused. Only a round for which a connection still
 	// waits counts, so that a firewall that rejects all packets does not exhaust it.
 	maxFailedProofCount = 5
-	// maxUnansweredProofCount ends the wait for silent partners that could resume a session. Only a round for which a connection
-	// waits counts: its handshake has passed, so neither an overload nor an outage explains the silence.
-	maxUnansweredProofCount = 20
 	// maxWaiterGap is the time without a waiting connection after which that count starts again. It exceeds a peer's delay before it dials again.
 	maxWaiterGap = 5 * time.Second
 )
@@ -65,7 +62,6 @@ type Monitor struct {
 	failure atomic.Pointer[error] // Set before failed is closed.
 	// waiterCount is the number of calls of Prove that wait for a proof.
 	waiterCount atomic.Int32
-	readClock   func() time.Duration
 
 	mutex             sync.Mutex
 	state             State
@@ -76,16 +72,11 @@ type Monitor struct {
 	renewedAt         time.Time // When a partner last continued a trusted session.
 	abandonedSessions []abandonedSession
 	adoptedAt         map[uint64]time.Time // Of recent offers, by session ID.
-	// unansweredProofCount is the number of rounds that have failed a waiting connection since the last proof or answer in a session.
-	unansweredProofCount int
 }
 
 // NewMonitor returns a Monitor that continues state, which is zero in a new process.
-func NewMonitor(state State) *Monitor { return NewMonitorWithClock(state, readHardwareClock) }
-
-// NewMonitorWithClock is NewMonitor on a machine whose monotonic clock is readClock, which never returns 0.
-func NewMonitorWithClock(state State, readClock func() time.Duration) *Monitor {
-	return &Monitor{state: state.clone(), readClock: readClock, renewedAt: time.Now(), adoptedAt: map[uint64]time.Time{},
+func NewMonitor(state State) *Monitor {
+	return &Monitor{state: state.clone(), renewedAt: time.Now(), adoptedAt: map[uint64]time.Time{},
 		wakeups: make(chan struct{}, 1), failed: make(chan struct{}), partners: partnerSelector{isOpening: map[routing.NodeID]bool{}}}
 }
 
@@ -143,7 +134,7 @@ func (m *Monitor) Register(mux *wire.Mux) {
 		}
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		reply, result := m.state.receiveRequest(*request, time.Now(), m.readClock())
+		reply, result := m.state.receiveRequest(*request, time.Now())
 		if result == verdictRolledBack {
 			m.fail(ErrRolledBack)
 		}
@@ -153,9 +144,6 @@ func (m *Monitor) Register(mux *wire.Mux) {
 
 // Run sends heartbeats until ctx ends or the monitor fails.
 func (m *Monitor) Run(ctx context.Context, options Options) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go m.trackRunningTime(ctx)
 	var waiting []chan struct{}
 	hedgeDelay := minHedgeDelay
 	var fullRoundAt time.Time // When all partners were last asked.
@@ -183,9 +171,8 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 		m.mutex.Lock()
 		if result == verdictContinuous {
 			m.state.trustSessions(sessions)
-			m.unansweredProofCount = 0
 		}
-		hasTrustedSession := m.state.hasTrustedSession()
+		hasTrustedSession, haveAllRefused, renewedAt := m.state.hasTrustedSession(), m.state.haveAllPartnersRefused(), m.renewedAt
 		m.mutex.Unlock()
 
 		wakeups := m.wakeups
@@ -202,7 +189,8 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 			m.wake()
 		case len(waiting) > 0 && m.waiterCount.Load() > 0: // Without a new connection, a restart would gain nothing.
 			failedCount, failedAt, wakeups, interval = failedCount+1, time.Now(), nil, heartbeatInterval
-			if haveSessionsEnded := m.recordFailedProof(failedCount); isCutOff && haveSessionsEnded {
+			haveSessionsEnded := !hasTrustedSession || time.Since(renewedAt) > SessionTimeout || haveAllRefused && failedCount >= maxFailedProofCount
+			if isCutOff && haveSessionsEnded {
 				m.fail(fmt.Errorf("%w: %d rounds of heartbeats to %d partners have failed", ErrBroken, failedCount, len(sessions)))
 			}
 		case time.Since(failedAt) > maxWaiterGap:
@@ -222,16 +210,6 @@ func (m *Monitor) Run(ctx context.Context, options Options) {
 	}
 }
 
-// recordFailedProof counts a round that has failed a waiting connection, the last of failedCount consecutive ones.
-func (m *Monitor) recordFailedProof(failedCount int) (haveSessionsEnded bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.unansweredProofCount++
-	mayResume := m.state.hasResumableSession() && m.unansweredProofCount < maxUnansweredProofCount
-	return !m.state.hasTrustedSession() || time.Since(m.renewedAt) > SessionTimeout && !mayResume ||
-		m.state.haveAllPartnersRefused() && failedCount >= maxFailedProofCount
-}
-
 // askOnePartner waits hedgeDelay for a proof through any one of sessions that has had no interruption.
 func (m *Monitor) askOnePartner(ctx context.Context, options Options, sessions map[routing.NodeID]Session, hedgeDelay time.Duration) verdict {
 	for partnerID, session := range sessions {
@@ -249,7 +227,7 @@ func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions 
 	results := make(chan verdict, len(sessions))
 	for partnerID, session := range sessions {
 		request := Heartbeat{SessionID: session.ID, Number: session.AcknowledgedNumber + 1}
-		m.sendTimedHeartbeat(options, partnerID, session.Address, request, heartbeatTimeout, func(reply *Heartbeat, err error) {
+		sendHeartbeat(options, partnerID, session.Address, request, heartbeatTimeout, func(reply *Heartbeat, err error) {
 			if errors.Is(err, rpc.ErrTimeout) {
 				m.renewSession(options, partnerID, session.Address, request)
 			}
@@ -268,7 +246,7 @@ func (m *Monitor) sendHeartbeats(ctx context.Context, options Options, sessions 
 
 // renewSession repeats request with a long timeout, so that the session outlasts an overload that delays every reply. The reply is no proof.
 func (m *Monitor) renewSession(options Options, partnerID routing.NodeID, address string, request Heartbeat) {
-	m.sendTimedHeartbeat(options, partnerID, address, request, renewalTimeout, func(reply *Heartbeat, err error) {
+	sendHeartbeat(options, partnerID, address, request, renewalTimeout, func(reply *Heartbeat, err error) {
 		if err == nil {
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
@@ -283,7 +261,7 @@ func (m *Monitor) applyVerdict(partnerID routing.NodeID, reply *Heartbeat, resul
 	case result == verdictRolledBack:
 		m.fail(fmt.Errorf("%w: node %s has seen a later state", ErrRolledBack, partnerID))
 	case result != verdictNone:
-		m.renewedAt, m.unansweredProofCount = time.Now(), 0
+		m.renewedAt = time.Now()
 	case reply != nil && reply.SessionID == 0:
 		m.wake() // The next partner may restart soon too.
 	}

@@ -6,7 +6,6 @@
 package continuity
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,8 +17,8 @@ import (
 //msgp:vartuple Heartbeat
 //msgp:ignore State Session PartnerSession
 
-// SessionTimeout is how long a partner continues a session without heartbeats. It knows nothing of what the node did
-// meanwhile, so this bounds the rollbacks that it can miss. Only a node that has run meanwhile resumes an expired session.
+// SessionTimeout is how long a partner keeps a session without heartbeats. It knows nothing of what the node did
+// meanwhile, so this bounds the rollbacks that it can miss. A node that is cut off for longer restarts.
 const SessionTimeout = time.Minute
 
 // silentFailureCount is the FailureCount from which a partner counts as silent. After a rollback, two heartbeats
@@ -35,9 +34,6 @@ type Heartbeat struct {
 	Number uint64
 	// OpenerID is the sender of a request that opens a session.
 	OpenerID routing.NodeID
-	// Clock is the partner's: predicted in a request and read in a reply. A reply without a session has it only if the prediction was wrong.
-	// A node that omits or ignores it lets sessions expire for good.
-	Clock time.Duration
 }
 
 // State is the memory of one process. Its methods do no I/O.
@@ -48,7 +44,6 @@ type State struct {
 	HasOpenedSession bool
 	// PartnerSessions are those of other nodes, by ID.
 	PartnerSessions map[uint64]PartnerSession
-	Clock           RunningClock
 }
 
 // Session is a node's side of a session.
@@ -66,26 +61,12 @@ type Session struct {
 	IsRefused bool
 	// IsAdopted is set if the partner has offered the session.
 	IsAdopted bool
-	// ClockOffset is the partner's clock in its last prompt reply, minus the running time at its arrival.
-	ClockOffset    time.Duration
-	HasClockOffset bool
 }
 
 // PartnerSession is the partner's side of a session.
 type PartnerSession struct {
 	HighestNumber uint64
 	ReceivedAt    time.Time // Of the first request with HighestNumber. A repeated one shows no later state.
-	// ResumedAt takes the place of ReceivedAt for a number that has arrived after the expiry. That number does not yet contradict
-	// the snapshots from the time without heartbeats, so the session stays expired until the next one.
-	ResumedAt time.Time
-}
-
-// IsExpired reports whether the session continues only with a correct Heartbeat.Clock.
-func (s PartnerSession) IsExpired(now time.Time) bool { return now.Sub(s.ReceivedAt) > SessionTimeout }
-
-// isDiscarded reports whether the session cannot continue. A node cannot predict the clock of one that has had no heartbeat.
-func (s PartnerSession) isDiscarded(now time.Time) bool {
-	return s.IsExpired(now) && (s.HighestNumber == 0 || now.Sub(s.ReceivedAt) > resumptionTimeout)
 }
 
 func (s Session) isWorking() bool { return s.IsTrusted && s.FailureCount == 0 }
@@ -101,28 +82,24 @@ const (
 )
 
 func (s *State) clone() State {
-	cloned := State{map[routing.NodeID]Session{}, s.HasOpenedSession, map[uint64]PartnerSession{}, s.Clock}
+	cloned := State{map[routing.NodeID]Session{}, s.HasOpenedSession, map[uint64]PartnerSession{}}
 	maps.Copy(cloned.Sessions, s.Sessions)
 	maps.Copy(cloned.PartnerSessions, s.PartnerSessions)
 	return cloned
 }
 
-// receiveRequest returns the reply to a heartbeat of an open session. reading is this machine's clock.
-func (s *State) receiveRequest(request Heartbeat, now time.Time, reading time.Duration) (Heartbeat, verdict) {
+// receiveRequest returns the reply to a heartbeat of an open session.
+func (s *State) receiveRequest(request Heartbeat, now time.Time) (Heartbeat, verdict) {
 	session, isOpen := s.PartnerSessions[request.SessionID]
-	switch isExpired := session.IsExpired(now); {
-	case !isOpen || session.isDiscarded(now) || isExpired && request.Clock == 0:
+	switch {
+	case !isOpen || now.Sub(session.ReceivedAt) > SessionTimeout:
 		return Heartbeat{}, verdictNone
-	case isExpired && (reading-request.Clock).Abs() > maxClockError:
-		return Heartbeat{Clock: reading}, verdictNone
 	case request.Number > session.HighestNumber+1: // This node has acknowledged a number that it does not remember.
 		return Heartbeat{}, verdictRolledBack
-	case request.Number > session.HighestNumber && isExpired:
-		s.PartnerSessions[request.SessionID] = PartnerSession{request.Number, cmp.Or(session.ResumedAt, session.ReceivedAt), now}
 	case request.Number > session.HighestNumber:
-		s.PartnerSessions[request.SessionID] = PartnerSession{HighestNumber: request.Number, ReceivedAt: now}
+		s.PartnerSessions[request.SessionID] = PartnerSession{request.Number, now}
 	}
-	return Heartbeat{SessionID: request.SessionID, Number: session.HighestNumber, Clock: reading}, verdictNone
+	return Heartbeat{SessionID: request.SessionID, Number: session.HighestNumber}, verdictNone
 }
 
 // receiveReply applies the result of request. reply is nil if partnerID has not answered.
@@ -223,5 +200,5 @@ func (s *State) hasTrustedSession() bool {
 }
 
 func (s *State) expirePartnerSessions(now time.Time) {
-	maps.DeleteFunc(s.PartnerSessions, func(_ uint64, session PartnerSession) bool { return session.isDiscarded(now) })
+	maps.DeleteFunc(s.PartnerSessions, func(_ uint64, session PartnerSession) bool { return now.Sub(session.ReceivedAt) > SessionTimeout })
 }

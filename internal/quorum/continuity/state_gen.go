@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.SessionID)
 	o = msgp.AppendUint64(o, z.Number)
 	o, err = z.OpenerID.MarshalMsg(o)
@@ -18,7 +18,6 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "OpenerID")
 		return
 	}
-	o = msgp.AppendDuration(o, z.Clock)
 	return
 }
 
@@ -55,14 +54,6 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Clock, bts, err = msgp.ReadDurationBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Clock")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,6 +68,6 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.OpenerID.Msgsize() + msgp.DurationSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.OpenerID.Msgsize()
 	return
 }

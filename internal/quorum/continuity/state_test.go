@@ -16,7 +16,7 @@ func TestHeartbeatVerdicts(t *testing.T) {
 	node.openSession(routing.Destination{NodeID: "partner"}, 7, true)
 	exchange := func(node, partner *State, isReplyLost bool) (own, partners verdict) {
 		request := Heartbeat{SessionID: 7, Number: node.Sessions["partner"].AcknowledgedNumber + 1}
-		reply, partners := partner.receiveRequest(request, now, 1)
+		reply, partners := partner.receiveRequest(request, now)
 		if isReplyLost {
 			return node.receiveReply("partner", request, nil), partners
 		}
@@ -52,9 +52,9 @@ func TestRepeatedHeartbeatDoesNotExtendSession(t *testing.T) {
 	openedAt, partner := time.Unix(0, 0), new(State).clone()
 	partner.PartnerSessions[7] = PartnerSession{ReceivedAt: openedAt}
 	for elapsed := time.Duration(0); elapsed <= SessionTimeout; elapsed += heartbeatInterval {
-		reply, _ := partner.receiveRequest(Heartbeat{SessionID: 7, Number: 1}, openedAt.Add(elapsed), 1)
+		reply, _ := partner.receiveRequest(Heartbeat{SessionID: 7, Number: 1}, openedAt.Add(elapsed))
 		require.EqualValues(t, 7, reply.SessionID)
 	}
-	reply, _ := partner.receiveRequest(Heartbeat{SessionID: 7, Number: 1}, openedAt.Add(SessionTimeout+heartbeatInterval), 1)
+	reply, _ := partner.receiveRequest(Heartbeat{SessionID: 7, Number: 1}, openedAt.Add(SessionTimeout+heartbeatInterval))
 	require.Zero(t, reply.SessionID)
 }

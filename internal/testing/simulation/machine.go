@@ -117,7 +117,7 @@ func (m *machine) launchProcess(isResumed bool) {
 	}
 	started := &process{stopped: make(chan struct{})}
 	started.endpoint = &endpoint{network: c.network, name: m.name, address: m.address, principal: rpc.Principal{IsPeer: true},
-		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitorWithClock(m.sessions, readVirtualClock)}
+		beforeSend: func() { c.monitor.observeProcess(m, started) }, continuity: continuity.NewMonitor(m.sessions)}
 	options := node.Options{ID: m.getNodeID(), Address: m.address, Zone: m.zone, Seeds: c.seeds, Transport: started.endpoint,
 		Clock: m.getTime, Timing: c.timing, Continuity: started.endpoint.continuity, HeartbeatTransport: started.endpoint, ConnectToCluster: c.createConnector(started.endpoint),
 		IsPeerConnected: started.endpoint.isPeerConnected, ConnectToS3: c.connectToS3, SampleCPU: m.sampleCPU, GetUptime: m.getUptime,

@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"maps"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,12 +19,6 @@ type memorySnapshot struct {
 	sessions continuity.State
 	promises *consensus.PromiseTable
 }
-
-// minCoveredAge is the age from which the fault model covers a snapshot whose sessions have expired.
-const minCoveredAge = 2 * time.Second
-
-// readVirtualClock is the hardware clock of every machine. It does not go back with a snapshot.
-func readVirtualClock() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // takeMemorySnapshot returns nil unless the node runs. The node continues, with new connections.
 func (m *machine) takeMemorySnapshot() *memorySnapshot {
@@ -69,10 +62,9 @@ func (m *machine) getSessions() continuity.State {
 
 // isCovered reports whether the fault model covers a rollback to snapshot now: none of its sessions is intact.
 func (c *cluster) isCovered(snapshot *memorySnapshot) bool {
-	isRecent := readVirtualClock()-snapshot.sessions.Clock.LastReading < minCoveredAge
 	for partnerID, session := range snapshot.sessions.Sessions {
 		remembered, isOpen := c.getMachine(string(partnerID)).getSessions().PartnerSessions[session.ID]
-		if session.IsTrusted && isOpen && (isRecent || !remembered.IsExpired(time.Now())) && remembered.HighestNumber <= session.AcknowledgedNumber+1 {
+		if session.IsTrusted && isOpen && remembered.HighestNumber <= session.AcknowledgedNumber+1 {
 			return false
 		}
 	}

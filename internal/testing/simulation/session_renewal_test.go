@@ -72,7 +72,6 @@ func TestRolledBackNodeAdoptsNoOfferedSession(t *testing.T) {
 func TestOfferInvalidatesReplacedSessionAndIsAdoptedOnce(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForSessions()
-		s.preventResumption()
 		expiry := s.network.rejectMessages(matchRequests(wire.MethodHeartbeat), matchSender("e"), matchReceiver("d"))
 		time.Sleep(continuity.SessionTimeout + time.Second)
 		var opening atomic.Pointer[message]
@@ -139,7 +138,6 @@ func TestOpenPeerConnectionOutlastsSessions(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.waitForSessions()
 		s.putOn("a", "b", "c")
-		s.preventResumption()
 		openings := s.network.dropMessages(matchOpenings(), matchCrossing("a"))
 		pings := s.network.dropMessages(matchRequests(wire.MethodPing), matchSender("a"))
 		heartbeats := s.network.dropMessages(matchRequests(wire.MethodHeartbeat), matchSender("a"))
