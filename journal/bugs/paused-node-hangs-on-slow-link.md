@@ -1,6 +1,6 @@
 # A paused node neither served nor restarted over a slow link
 
-- **Script:** `review2/paused-node-hangs-on-slow-link`, from a review of the resumption of heartbeat sessions. No release has the bug.
+- **Script:** `paused-node-hangs-on-slow-link`, from a review of the resumption of heartbeat sessions. No release has the bug.
 - **Symptom:** a node was paused for 65 s and returned with a round trip of 0.32 s. It still answered 503 after 75 s. fbce5825 served after 5 s.
 - **Cause:** each refusal of its sessions took over 300 ms, and so counted as caused by the delay, although the prediction was a minute off. Partners keep such a session for an hour.
 - **Fix:** a late refusal is ignored only if the partner's clock fits a prediction from within its round trip. The node serves after 5 s.
