@@ -85,14 +85,16 @@ func TestSurvivorsServeThePhonesOfADeadNode(t *testing.T) {
 	})
 }
 
-func TestPhoneLeavesASilentNodeAfterALateAnswer(t *testing.T) {
+func TestPhoneLeavesASilentNodeAfterTwoLateAnswers(t *testing.T) {
 	for _, lateness := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, DefaultTimeout * 9 / 10} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 			dispatcher := New(Options{Transport: &handshakingTransport{Transport: &connection{cluster: cluster}}, Seeds: []string{"h"}, ConnectionLimit: 3})
 			measureGet(t, dispatcher)
 			measureGet(t, dispatcher)
 			time.Sleep(DefaultTimeout)
-			dispatcher.getServer("h").congestion.RecordSample(congestion.Sample{SentAt: time.Now().Add(-lateness)}, time.Now())
+			for range 2 {
+				dispatcher.getServer("h").congestion.RecordSample(congestion.Sample{SentAt: time.Now().Add(-lateness)}, time.Now())
+			}
 			time.Sleep(time.Second)
 			cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "h")
 			require.Greater(t, measureGet(t, dispatcher), min(2*lateness, time.Second))
@@ -144,7 +146,7 @@ func TestPhoneOfABusyClusterSendsNothingElseForALateAnswer(t *testing.T) {
 		dispatcher := New(Options{Transport: &handshakingTransport{Transport: &connection{cluster: cluster}}, Seeds: []string{"h"}, ConnectionLimit: 3})
 		measureGet(t, dispatcher)
 		time.Sleep(5 * time.Second)
-		cluster.script = func(sentRequest) scriptedAnswer { return scriptedAnswer{delay: 150 * time.Millisecond} }
+		cluster.script = func(sentRequest) scriptedAnswer { return scriptedAnswer{delay: 50 * time.Millisecond} }
 		measureGet(t, dispatcher)
 		require.Len(t, cluster.requests, 2)
 	})
@@ -157,7 +159,7 @@ func TestPhoneOfABusyClusterLeavesASilentNode(t *testing.T) {
 		measureGet(t, dispatcher)
 		time.Sleep(5 * time.Second)
 		cluster.script = answerFrom(scriptedAnswer{isSilent: true}, "h")
-		require.Less(t, measureGet(t, dispatcher), 400*time.Millisecond)
+		require.Less(t, measureGet(t, dispatcher), 100*time.Millisecond)
 		time.Sleep(DefaultTimeout)
 	})
 }

@@ -9,10 +9,8 @@ const (
 	// A node's own sample counts for freshSampleLifetime. The cluster's then replaces it, and outlasts the pauses between a phone's requests.
 	freshSampleLifetime   = time.Second
 	clusterSampleLifetime = 30 * time.Second
-	// After currentSampleLifetime, a delay of d counts as d+d*d/growthScale, up to maxExtrapolatedDelay.
+	// After currentSampleLifetime, the load that a sample has reported counts too.
 	currentSampleLifetime = 100 * time.Millisecond
-	growthScale           = 25 * time.Millisecond
-	maxExtrapolatedDelay  = time.Second
 	// Silence counts as a delay from minNodeSilenceCount requests to a node, or minClusterSilenceCount hedges to all nodes.
 	// One operation sends fewer, so it is free to search for a node outside a silent zone.
 	minNodeSilenceCount    = 4
@@ -61,7 +59,7 @@ type Attempt struct {
 	Awaited *Node
 }
 
-// estimateDelay returns the queueing delay that answers have shown. A queue that was long may have grown since an old sample.
+// estimateDelay returns the queueing delay that answers have shown. A busy node may have built up a queue since an old sample.
 func (n *Node) estimateDelay(now time.Time) time.Duration {
 	if delay, isKnown := n.getQueueDelay(now, freshSampleLifetime); isKnown {
 		return delay
@@ -69,8 +67,7 @@ func (n *Node) estimateDelay(now time.Time) time.Duration {
 	if delay, isKnown := n.cluster.getQueueDelay(now, currentSampleLifetime); isKnown {
 		return delay
 	}
-	delay := n.cluster.getPeakDelay(now, clusterSampleLifetime)
-	return min(delay+squareDelay(delay, growthScale), max(delay, maxExtrapolatedDelay))
+	return n.cluster.predictDelay(now)
 }
 
 // Verdict is the decision about an Attempt.
@@ -167,11 +164,11 @@ type Sample struct {
 	Load      uint8         // The highest that the answer reports for a node, from 0 (idle) to 255.
 }
 
-// RecordSample records the answer to such a request. That of a dial is imprecise, and counts only in the absence of any other.
+// RecordSample records the answer to such a request. That of a dial is imprecise, and counts only if no other is fresh.
 func (n *Node) RecordSample(sample Sample, now time.Time) {
 	if !sample.IsDial {
 		n.recordSample(sample, now)
-	} else if _, isKnown := n.cluster.getQueueDelay(now, clusterSampleLifetime); isKnown {
+	} else if _, isKnown := n.cluster.getQueueDelay(now, freshSampleLifetime); isKnown {
 		n.RecordAnswer()
 		return
 	}

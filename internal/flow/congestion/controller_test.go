@@ -9,9 +9,11 @@ import (
 
 var startTime = time.Unix(1_000_000, 0)
 
-// recordDelay records an answer at now that has waited for delay in a queue.
+// recordDelay records two answers at now that have waited for delay in a queue.
 func recordDelay(node *Node, delay time.Duration, now time.Time) {
-	node.RecordSample(Sample{SentAt: now.Add(-delay - serviceAllowance)}, now)
+	for range 2 {
+		node.RecordSample(Sample{SentAt: now.Add(-delay - serviceAllowance)}, now)
+	}
 }
 
 func TestHedgeLeavesASlowNodeButNotASharedQueue(t *testing.T) {
@@ -34,6 +36,21 @@ func TestOvertakenAnswerIsNoQueue(t *testing.T) {
 	recordDelay(node, 0, startTime)
 	recordDelay(node, time.Second, startTime)
 	require.Zero(t, node.estimateDelay(startTime))
+}
+
+func TestOneLateAnswerIsNoQueue(t *testing.T) {
+	node := new(Controller).GetNode("a")
+	node.RecordSample(Sample{SentAt: startTime.Add(-time.Second)}, startTime)
+	require.Zero(t, node.estimateDelay(startTime))
+	require.Zero(t, node.estimateDelay(startTime.Add(2*freshSampleLifetime)))
+}
+
+func TestPromptDialReplacesAnOldDelay(t *testing.T) {
+	node, now := new(Controller).GetNode("a"), startTime.Add(2*freshSampleLifetime)
+	recordDelay(node, 500*time.Millisecond, startTime)
+	require.Equal(t, 500*time.Millisecond, node.estimateDelay(now))
+	node.RecordSample(Sample{SentAt: now.Add(-serviceAllowance), IsDial: true}, now)
+	require.Zero(t, node.estimateDelay(now))
 }
 
 func TestSilentNodeGetsOnlyProbesUntilItAnswers(t *testing.T) {

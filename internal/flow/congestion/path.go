@@ -13,11 +13,9 @@ const (
 	serviceAllowance = 2 * time.Millisecond
 	// A request that needs a handshake passes the queues three times.
 	dialRoundTripCount = 3
-	// One prompt answer does not show that a busy cluster has become idle, so each lowers the peak by 1/peakDecayDivisor only.
-	peakDecayDivisor = 4
-	maxPeakDelay     = 25 * time.Millisecond
-	// A phone sends too little to see a queue grow. A busy node can have one at any time, so its load counts towards the peak.
+	// A phone sends too little to see a queue grow. A busy node can have one at any time, so its load stands for a delay.
 	delayPerLoad = 750 * time.Microsecond
+	maxLoadDelay = 15 * time.Millisecond
 	// silenceLifetime is how long after the last request its silence counts.
 	silenceLifetime = 3 * time.Second
 	// minProbeInterval spaces the requests that find out whether a delay has ended. The interval grows with the delay.
@@ -38,8 +36,9 @@ const (
 type path struct {
 	mutex           sync.Mutex
 	idleLatency     time.Duration
-	queueDelay      time.Duration // Of the newest request that was answered.
-	peakDelay       time.Duration // Of the last samples, up to maxPeakDelay.
+	lastDelay       time.Duration // Of the newest request that was answered.
+	queueDelay      time.Duration // The smaller of the last two values of lastDelay. One late answer may come from a stalled host.
+	loadDelay       time.Duration // What the load in that answer stands for.
 	sampleSentAt    time.Time
 	sampledAt       time.Time
 	unansweredCount int // Requests since the last answer, of which the first was sent at silentSince.
@@ -84,8 +83,10 @@ func (p *path) recordSample(sample Sample, now time.Time) {
 		latency /= dialRoundTripCount
 	}
 	p.idleLatency = 2*sample.RoundTrip + serviceAllowance
-	p.queueDelay, p.sampleSentAt, p.sampledAt = max(latency-p.idleLatency, 0), sample.SentAt, now
-	p.peakDelay = max(min(max(p.queueDelay, time.Duration(sample.Load)*delayPerLoad), maxPeakDelay), p.peakDelay-p.peakDelay/peakDecayDivisor)
+	delay := max(latency-p.idleLatency, 0)
+	p.queueDelay, p.lastDelay = min(delay, p.lastDelay), delay
+	p.loadDelay = min(time.Duration(sample.Load)*delayPerLoad, maxLoadDelay)
+	p.sampleSentAt, p.sampledAt = sample.SentAt, now
 }
 
 // getQueueDelay returns isKnown if the last sample is at most lifetime old.
@@ -98,14 +99,14 @@ func (p *path) getQueueDelay(now time.Time, lifetime time.Duration) (delay time.
 	return p.queueDelay, true
 }
 
-// getPeakDelay returns the last queueing delay or the peak of those before it, or 0 if the last sample is older than lifetime.
-func (p *path) getPeakDelay(now time.Time, lifetime time.Duration) time.Duration {
+// predictDelay returns the larger of queueDelay and loadDelay, or 0 if the last sample is older than clusterSampleLifetime.
+func (p *path) predictDelay(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now.Sub(p.sampledAt) > lifetime {
+	if now.Sub(p.sampledAt) > clusterSampleLifetime {
 		return 0
 	}
-	return max(p.queueDelay, p.peakDelay)
+	return max(p.queueDelay, p.loadDelay)
 }
 
 // measureSilence returns for how long the requests since the last answer are overdue, or 0 if there are fewer than minCount.
@@ -130,15 +131,11 @@ func (p *path) recordProbe(now time.Time) {
 	p.probedAt = now
 }
 
-// squareDelay returns delay*delay/scale.
-func squareDelay(delay, scale time.Duration) time.Duration {
-	return time.Duration(float64(delay) * float64(delay) / float64(scale))
-}
-
 // computeDialSpacing requires the mutex.
 func (p *path) computeDialSpacing(now time.Time, delay time.Duration) time.Duration {
 	previous := time.Duration(float64(p.dialSpacing) * math.Exp2(-float64(now.Sub(p.dialedAt))/float64(dialSpacingHalfLife)))
-	return max(min(squareDelay(delay, dialSpacingScale), maxDialSpacing), previous)
+	spacing := time.Duration(float64(delay) * float64(delay) / float64(dialSpacingScale))
+	return max(min(spacing, maxDialSpacing), previous)
 }
 
 func (p *path) isDialDue(now time.Time, delay time.Duration) bool {
