@@ -51,7 +51,7 @@ type retryState struct {
 	retryAfter        time.Duration // The longest that a node asked for in this round.
 	lastFailure       *wire.Status  // The most informative failure so far.
 	mayHaveExecuted   bool          // An attempt that has ended may have stored the write.
-	refusalDuration   time.Duration // Of the last attempt that a node has refused.
+	refusalDuration   time.Duration // Of the last attempt that has failed, also at a closed port.
 }
 
 // maxLateRetryWindow bounds the time before its deadline in which a refused put is not repeated.
@@ -268,9 +268,7 @@ func (o *operation) adoptRoute(newer *route, now time.Time) {
 // handleFailure schedules the attempt that follows a failed one. It returns a failure if the operation should end.
 func (o *operation) handleFailure(result *attemptResult, status *wire.Status, now time.Time) *wire.Status {
 	isAnswered := result.status != nil
-	if isAnswered {
-		o.refusalDuration = now.Sub(o.lastAttemptAt)
-	}
+	o.refusalDuration = now.Sub(o.lastAttemptAt)
 	o.dispatcher.recordRefusal(result, now)
 	o.dispatcher.chargeDialBudget(status.Code, result, now)
 	// A read continues in the same way whether its hedge is refused before or after its other attempt fails.

@@ -103,3 +103,11 @@ func TestRefusedPutIsNotRepeatedJustBeforeItsDeadline(t *testing.T) {
 		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "error: %v", err)
 	})
 }
+
+func TestUnsentPutIsNotRepeatedJustBeforeItsDeadline(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.script = answerPutsInOrder(scriptedAnswer{transportErr: rpc.ErrNotSent, delay: 7 * time.Millisecond})
+		err := writeTestEntry(cluster.createDispatcher(Options{IsBackoffDisabled: true}), WriteOptions{Condition: wire.Condition{Kind: wire.IfAbsent}})
+		require.Equal(t, wire.CodeUnavailable, wire.GetCode(err), "error: %v", err)
+	})
+}
