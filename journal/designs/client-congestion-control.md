@@ -6,14 +6,52 @@
 
 | Rule | Reason |
 |---|---|
-| The delay is the latency of the newest answered read, minus two round trips and 2 ms. | An answer that a later one has overtaken has not waited in a FIFO queue. |
+| The delay is the lower latency of the two newest answered reads, minus two round trips and 2 ms. | An answer that a later one has overtaken has not waited in a FIFO queue. A single late one often comes from a stalled host. |
 | A hedge waits for twice the delay of its *target*. One that dials, and a lookup, wait for four times the delay, also that of the awaited node. A ping is sent only for a hedge that is allowed. | Behind a shared queue, the first answer always comes earlier. Beside a silent node, the target's delay is 0. |
 | After 4 unanswered requests to a node, or 12 unanswered hedges in all, only one probe passes per 50 to 250 ms. | A stall yields no sample. One operation sends too few for this, so a phone still searches a silent zone. |
 | Dials to a node are d² / 1 s apart at a delay of d, and that spacing halves every 250 ms at most. | The handshakes after a node's death then take only spare capacity. |
-| A sample older than 100 ms counts as d + d² / 25 ms. It is at least the recent peak, to which a load hint adds up to 25 ms. | A phone that sends every 7 s never sees the queue grow. |
+| Once the last sample is older than 100 ms, its load hint stands for a delay of up to 15 ms. | A phone that sends every 7 s never sees the queue grow. |
 | After 1.2 s, or 2 s if the last delay was long, a probe passes whatever the delay. | No estimate may make a request fail beside a silent node. |
 
+## Beside a silent server
+
+The first rules (57eb9e5c) took one late answer for a queue, kept its peak, let a load hint stand for up to 25 ms, and raised an old delay d to d + d² / 25 ms. A phone of a busy cluster then left a silent node 200 ms later, and 1.2 to 2 s later after an answer that was 75 ms late.
+
+`benchmarks/run-tunneled` ran `workloads/small-machines-silent.toml` on a 32-core VM, with 9 of its cores for nodes and 2 for the generator. The workload was scaled to 9 nodes, 3,300 operations a second, 790 phones and 3.6% per hot bucket, with `STEAL_PERCENTS=1,5,2,16,1,3,2,12,4`. The nodes were 51 to 56% busy. The builds with control also have the server's throttle and the changes for [two copies](two-copies.md). Each series alternated its two builds. Figures are in ms, and those of a kind of client cover all buckets.
+
+| | No control (aca2630d) | First rules | No control, second series | Present rules |
+|---|---|---|---|---|
+| Affected read p99 | 107, 101, 102, 105 | 106, 109, 108, 101 | 95, 150, 112 | 105, 121, 112, 116 |
+| Affected write p99 | 152, 169, 161, 165 | 150, 165, 174, 159 | 156, 285, 186 | 150, 196, 150, 180 |
+| Affected read p99.9 | 160 to 180 | 215 to 266 | 157 to 218 | 173 to 186 |
+| Affected, longest stall | 401 to 553 | 317 to 496 | 358 to 718 | 332 to 470 |
+| Phones, read p99 | 94 to 96 | 106 to 123 | 87 to 148 | 100 to 116 |
+| Phones, read p99.9 | 154 to 165 | 274 to 296 | 140 to 220 | 163 to 179 |
+| Phones, slowest read | 187 to 260 | 385 to 1,204 | 288 to 307 | 282 to 573 |
+| App servers, read p99 | 67 to 71 | 65 to 72 | 62 to 111 | 73 to 83 |
+| S3 clients, read p99 | 108 to 117 | 103 to 111 | 102 to 161 | 106 to 127 |
+| The generator's send lag, p99 | 1.7 to 2.5 | 1.3 to 2.9 | 2.3 to 7.6 | 2.6 to 5.2 |
+
+No request failed in these runs. The second series is noisy: its tails follow the send lag, so it would not show a difference of 10%. No build comes near the target of 25 / 50 ms.
+
+The present rules cost real phones some protection when a node dies. The figures for the first rules are those of the next section.
+
+| Script, with the server's throttle | First rules | Present rules |
+|---|---|---|
+| Node death, separate phones: success in the first 10 s / the next 15 s | 100% / 100% | 83, 76% / 95, 96% |
+| Node death, shared controller | 100% | 100% in 2 runs |
+| Link stall, shared controller | 100% | 100% in 2 runs |
+| Link stall, separate phones, after the first stall | 72 to 90% | 70% |
+| Goodput, shared controller: worst 5 s | 69 to 109% | 83, 60% |
+
+Two variants were not committed. Both kept d + d² / 25 ms, and ran twice:
+
+- Without any load hint, 81 and 77% succeeded in the first 10 s after the node's death, so the hint's gain there is unproven. The phones' read p99 was 105 and 109 ms.
+- With the present load hint, one run had 6 requests of phones fail as overloaded, and a read of 2.7 s. The cause was not found. It may be the server's throttle: this was 1 of 12 runs with it, against 0 of 9 without.
+
 ## Real processes
+
+This section and the next were measured with the first rules.
 
 The scripts of `overload/` ran on a 32-core VM, with 2 to 5 of its cores and other load beside them. They put all phones into one process. For *separate* phones, a build that is not committed gave each client its own controller, as on real phones. Figures without a range or a list are single runs.
 
@@ -35,7 +73,7 @@ Separate phones were the hard part. The node's death, with the earlier server:
 | The idle latency is learned from the answers (8cd527cf, which also has an earlier form of the other rules) | 0% |
 | It follows from the round trip | 0% |
 | The same, and every phone waits 200 ms before a ping or dial | 100% |
-| The same, but only after a load hint (chosen) | 100% |
+| The same, but only after a load hint (the first rules) | 100% |
 
 The collapse takes about a second, less than the time between a phone's requests. So nothing that a phone can measure warns it, and only the nodes' load does.
 
@@ -56,8 +94,8 @@ The model has no load hints, so it shows no gain from the last term. That term g
 
 ## Costs
 
-- **A phone of a busy cluster leaves a silent node about 200 ms later**, once. Busy means that a node reported over 62% CPU or a queue within the phone's last few answers. After an answer that was late by 75 ms or more, it takes 1.2 to 2 s. Clients with answers from the last 100 ms use those instead.
-- Without load, `TestEventsStallNoRequest` shows little change. These are the medians of 20 runs, for reads while a node is silent:
+- **A phone of a busy cluster leaves a silent node about 60 ms later**, once. Busy means that its last answer reported over 58% CPU or a queue. After two late answers, it waits four times the smaller delay, and 2 s at most. Clients with answers from the last 100 ms use those instead.
+- With the first rules and without load, `TestEventsStallNoRequest` shows little change. These are the medians of 20 runs, for reads while a node is silent:
 
   | | p99 before | after | slowest before | after |
   |---|---|---|---|---|
