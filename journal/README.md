@@ -110,6 +110,7 @@ These files record runs, profiles and test campaigns.
 - [The duration of CI](measurements/parallel-ci.md)
 - [The fault-free tail on one-core machines](measurements/tail-latency.md)
 - [The hot path](measurements/hot-path.md)
+- [The main job on 18 servers, against fbce5825](measurements/main-job-18-servers.md)
 - [The main job on 450 servers](measurements/full-size.md)
 - [The main job on real machines](measurements/real-machines.md)
 - [What the fixes of cluster version 5 cost the plain paths](measurements/cost-of-version-5-fixes.md)
