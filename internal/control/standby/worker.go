@@ -64,6 +64,9 @@ func (w *worker) getMode() (current mode) {
 	if known, isFound := w.service.records.Get(w.record.BucketID.String()); isFound {
 		current.promotionID, current.maxRefusal, current.finalState = known.PromotionID, known.MaxRefusal, known.FinalState
 		current.copiesUploads = known.CopiesUploads
+		if known.JobID != w.record.JobID { // This worker is about to be replaced, and its OriginDetachCount may be outdated.
+			current.promotionID = 0
+		}
 	}
 	return current
 }

@@ -94,6 +94,23 @@ func TestSecondStandbyIsNotPromoted(t *testing.T) {
 	})
 }
 
+// The worker of the earlier replication runs for up to a second longer, with the origin's earlier count of detachments.
+func TestPromotionFollowsRepeatedReplicationAtOnce(t *testing.T) {
+	for _, phase := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(phase.String(), func(t *testing.T) {
+			runSitePair(t, func(p *sitePair) {
+				p.handOverToOtherStandby()
+				require.NoError(p.t, p.origin.newOperatorClient().DetachBucket(p.t.Context(), mainBucket))
+				p.waitForCatchUp()
+				time.Sleep(phase)
+				p.standby.replicateMainBucket(p.t)
+				p.startPromotion()
+				p.requireHandedOver()
+			})
+		})
+	}
+}
+
 func TestPendingPromotionEndsOnceOtherStandbyHasTakenOver(t *testing.T) {
 	for name, isDetached := range map[string]bool{"handed over": false, "has been detached": true} {
 		t.Run(name, func(t *testing.T) {
