@@ -77,3 +77,14 @@ operations failed from 10 to 25 s after a node's death. In a reconnect storm of 
   `overload-one-core.toml`'s objects. The means of 10 s were 2,840, 2,030 and 2,260 a second before, and 3,170, 2,130 and 2,300 after, with lagging generators.
   That is within the noise, and the target of 90% is not shown. The loss is in the first 4 s.
 - S3 requests are not limited by this signal.
+
+## Both halves together
+
+The scripts ran three times each at `3c35f50f`, with its clients in one process, on four or five cores of a 32-core VM.
+
+| Case | Result |
+|---|---|
+| One of three nodes dies at 65% load | 98.2, 98.7 and 99.3% succeed in the first 10 s, and at least 99.9% then. |
+| 1.3 times the capacity | The worst 5 s have 100, 73 and 88% of the capacity. |
+| A storm of 2,000 operations a second for 75 s, beside a dead node | 770 to 960 a second succeed, and no node restarts. A fifth to a quarter succeed in the 5 s after it, and then all. |
+| The clients' link stalls for 500 ms | All reads are timely from 5 s after each stall. |
