@@ -26,10 +26,13 @@ const (
 // otherwise nil. It withdraws the request after an error that no retry can cure.
 func (w *worker) promoteStandby(ctx context.Context, current mode) (*adminapi.HandoverReply, error) {
 	origin, err := w.runHandover(ctx, current)
-	if errors.Is(err, errWithdrawn) {
+	switch {
+	case err == nil:
+		return origin, nil
+	case errors.Is(err, errWithdrawn):
 		return nil, nil
-	} else if wire.GetCode(err) != wire.CodeConflict {
-		return origin, err
+	case wire.GetCode(err) != wire.CodeConflict:
+		return nil, err // After a failed final round, origin is the state under a fence that has been aborted.
 	}
 	w.service.options.Logger.Warn("the promotion of a standby is given up", "bucket", w.getRoot().Name, "error", err)
 	return nil, w.service.records.Update(ctx, w.record.BucketID.String(), func(known *record) (*record, error) {

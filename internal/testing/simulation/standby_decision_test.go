@@ -68,6 +68,23 @@ func TestWithdrawalDuringCommitFailsOrReportsPromotion(t *testing.T) {
 	}
 }
 
+// R23: the worker polls its record during the final round, which ends that round with an error.
+func TestInterruptedFinalRoundDoesNotOpenStandby(t *testing.T) {
+	runSitePair(t, func(p *sitePair) {
+		finalRound := p.origin.network.holdMessages(matchRequests(wire.MethodWatch), func(*message) bool { return p.origin.getRole() == routing.RoleHandingOver })
+		p.startPromotion()
+		p.origin.waitForCapture(finalRound)
+		_, err := p.admin.AbortPromotion(p.t.Context(), mainBucket)
+		require.NoError(p.t, err)
+		time.Sleep(observationTime)
+		finalRound.releaseMessages()
+		written := p.origin.putKey(testKey, 100)
+		require.Equal(p.t, routing.RoleStandby, p.standby.getRole())
+		p.startPromotion()
+		p.requireHandedOver(written)
+	})
+}
+
 // handOverToOtherStandby commits a handover of the origin to a bucket of a third cluster.
 func (p *sitePair) handOverToOtherStandby() {
 	_, err := p.origin.newOperatorClient().HandOver(p.t.Context(), adminapi.HandoverRequest{Name: mainBucket, BucketID: p.origin.partitionID,
